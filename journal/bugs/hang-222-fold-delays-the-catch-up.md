@@ -1,4 +1,4 @@
-# hang-222: a fold delays the catch-up on thin links (open)
+# hang-222: a fold delays the catch-up on thin links
 
 ## Found
 
@@ -17,6 +17,11 @@ and so rebuilds every vote; `StoreBlob` follows. Those replies are not paced.
 2. **Also no fold of an open round that has enough votes.** It changed nothing.
 3. **A limit of 150 s in the test.** That hid the bug, and was [taken back](../decisions/ported-fault-tests.md).
 
+## Fix
+
+Both kinds of traffic now keep at most 0.25 s of the link unanswered: shares travel in chunks, and a count of a decided height requests its missing votes a few at a time,
+each from one holder ([background work](../decisions/background-work.md)). Chunks alone fixed the case with 3 servers, and not the one with 5.
+
 ## Test
 
-Two cases of that test are expected to fail, with the limit of 90 s.
+Both cases of that test pass with the limit of 90 s. `test_fold_and_repair_queue_under_a_second_on_a_thin_link` in `tests/simulation/test_background_work.py` checks the queue itself.

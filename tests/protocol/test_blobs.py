@@ -1,5 +1,6 @@
 """The code of a blob, and the choice of its keepers."""
 
+import math
 import random
 
 import pytest
@@ -7,18 +8,22 @@ import pytest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.keepers import (
-    GROUP_SIZE,
+    MAX_SMALL_GROUP_SIZE,
     Keepers,
     ToleratedLoss,
     compute_tolerated_loss,
 )
 from tallynet.protocol.records.blob import (
     DATA_FRAGMENT_COUNT,
+    FRAGMENT_INDICES,
     MAX_BLOB_BYTES,
+    MAX_SHARE_BYTES,
     WHOLE_INDEX,
     encode_blob,
     hash_blob,
+    join_share,
     rebuild_blob,
+    split_share,
 )
 from tallynet.protocol.records.registry import build_registry
 from tallynet.simulation.scenario import build_genesis, build_member
@@ -40,68 +45,110 @@ def can_rebuild(shares, peers):
 
 
 @pytest.mark.parametrize("size", [0, 1, 7, 1001, MAX_BLOB_BYTES])
-def test_any_eight_fragments_rebuild_a_blob(size):
+def test_any_24_fragments_rebuild_a_blob(size):
     generator = random.Random(size)
     data = generator.randbytes(size)
-    for indices in (range(8), range(4, 12), generator.sample(range(WHOLE_INDEX), 8)):
-        fragments = {index: encode_blob(data, [index])[index] for index in indices}
+    for indices in (FRAGMENT_INDICES[:24], generator.sample(FRAGMENT_INDICES, 24)):
+        share = join_share(encode_blob(data, indices), bytes(indices))
+        fragments = split_share(share, bytes(indices))
+        assert len(share) <= MAX_SHARE_BYTES
         assert rebuild_blob(hash_blob(data), fragments) == data
         fragments.popitem()
         assert rebuild_blob(hash_blob(data), fragments) is None
 
 
-@pytest.mark.parametrize("corrupt_index", [20, 24, 28, WHOLE_INDEX])
+@pytest.mark.parametrize("corrupt_index", [30, 42, 54, WHOLE_INDEX])
 def test_corrupt_fragment_never_yields_other_data(corrupt_index):
     data = random.Random(0).randbytes(1000)
-    fragments = encode_blob(data, range(20, 29))
-    fragments[corrupt_index] = bytes(len(fragments[20]))
+    fragments = encode_blob(data, range(30, 55))
+    fragments[corrupt_index] = bytes(len(fragments[30]))
     assert rebuild_blob(hash_blob(data), fragments) == data
-    del fragments[21], fragments[22]
+    del fragments[31], fragments[32]
     assert rebuild_blob(hash_blob(data), fragments) is None
 
 
+@pytest.mark.parametrize("position", range(5))
+def test_corrupt_share_needs_two_spare_ones(position):
+    data = random.Random(0).randbytes(1000)
+    indices = random.Random(1).sample(FRAGMENT_INDICES, 40)
+    fragments = encode_blob(data, indices)
+    for index in indices[8 * position : 8 * position + 8]:
+        fragments[index] = bytes(len(fragments[index]))
+    assert rebuild_blob(hash_blob(data), fragments) == data
+
+
 def test_fragments_keep_their_format():
-    assert encode_blob(b"0123456789", [1, 200]) == {1: b"1", 200: bytes.fromhex("fc59b0")}
+    fragments = encode_blob(bytes(range(48)), [24, 200])
+    assert {index: data.hex() for index, data in fragments.items()} == {24: "303101", 200: "8d8c01"}
 
 
-@pytest.mark.parametrize("server_count", [*range(1, 34), 1000])
-def test_any_quarter_of_a_group_rebuilds_a_blob(server_count):
-    for shares in build_keepers(server_count).groups:
-        assert len(shares) == min(server_count, GROUP_SIZE)
+@pytest.mark.parametrize("server_count", range(1, MAX_SMALL_GROUP_SIZE + 1))
+def test_any_quarter_of_a_small_group_rebuilds_a_blob(server_count):
+    keepers = build_keepers(server_count)
+    for present_count in range(1, server_count + 1):
+        shares = keepers.assign_shares(lambda peer, limit=present_count: peer < limit)
+        assert len(shares) == present_count
         indices = [index for share in shares.values() for index in share if index != WHOLE_INDEX]
         assert len(set(indices)) == len(indices)
         assert can_rebuild(shares, list(shares)[: -(-len(shares) // 4)])
 
 
-@pytest.mark.parametrize(("server_count", "acceptor_count"), [(40, 40), (1000, 1000), (400, 1000)])
-def test_groups_survive_a_random_loss_of_30_percent(server_count, acceptor_count):
-    generator, groups = random.Random(0), build_keepers(server_count, acceptor_count).groups
+@pytest.mark.parametrize(
+    ("server_count", "acceptor_count"), [(33, 33), (40, 40), (40, 1000), (1000, 1000), (400, 1000)]
+)
+def test_keepers_survive_a_random_loss_of_30_percent(server_count, acceptor_count):
+    generator, shares = random.Random(0), build_keepers(server_count, acceptor_count).shares
     for _ in range(1000):
         lost = set(generator.sample(range(acceptor_count), acceptor_count * 3 // 10))
-        assert all(can_rebuild(shares, shares.keys() - lost) for shares in groups)
+        assert can_rebuild(shares, shares.keys() - lost)
 
 
 @pytest.mark.parametrize("server_count", [1000, 400])
-def test_large_fleet_stores_four_times_the_blob(server_count):
+def test_large_fleet_stores_under_three_times_the_blob(server_count):
     keepers = build_keepers(server_count, 1000, lambda i: {"uplink_kbps": 500 << i % 3})
-    assert {sum(map(len, shares.values())) for shares in keepers.groups} == {32}
+    assert 2.5 <= sum(map(len, keepers.shares.values())) / DATA_FRAGMENT_COUNT < 3
 
 
 @pytest.mark.parametrize("fields", [{"uplink_kbps": 8000}, {"cohort": "lost"}])
-def test_groups_survive_a_loss_of_the_fastest_or_a_cohort_that_are_half_of_the_servers(fields):
+@pytest.mark.parametrize(("server_count", "lost_count"), [(150, 75), (100, 75), (400, 300)])
+def test_keepers_survive_a_loss_of_the_fastest_or_a_cohort_that_are_only_servers(
+    server_count, lost_count, fields
+):
     for seed in range(50):
-        lost = set(random.Random(seed).sample(range(150), 75))
-        keepers = build_keepers(150, 250, lambda i, lost=lost: fields if i in lost else {})
-        assert {sum(map(len, shares.values())) for shares in keepers.groups} == {64}
-        assert all(can_rebuild(shares, shares.keys() - lost) for shares in keepers.groups)
+        lost = set(random.Random(seed).sample(range(server_count), lost_count))
+        shares = build_keepers(
+            server_count, lost_count * 10 // 3, lambda i, lost=lost: fields if i in lost else {}
+        ).shares
+        assert can_rebuild(shares, shares.keys() - lost)
+
+
+@pytest.mark.parametrize("percent", [30, 40, 50, 60, 75])
+def test_risk_does_not_grow_with_the_share_of_the_servers_that_the_loss_takes(percent):
+    for server_count in [*range(33, 260, 3), 1000, 40_000]:
+        loss = ToleratedLoss(server_count * percent // 30, percent)
+        shares = Keepers(PeerSet.from_range(0, server_count), loss).shares
+        stored_count, lost_count = len(shares) - len(shares) // 12, server_count * percent // 100
+        fatal_count = sum(
+            math.comb(lost_count, stored_count - left) * math.comb(server_count - lost_count, left)
+            for left in range(-(-DATA_FRAGMENT_COUNT // min(map(len, shares.values()))))
+        )
+        assert fatal_count * 10**6 <= math.comb(server_count, stored_count)
+
+
+@pytest.mark.parametrize("server_count", [12, 32, 100])
+def test_substitutes_leave_the_shares_of_the_present_keepers_in_place(server_count):
+    keepers = build_keepers(server_count)
+    absent = list(keepers.shares)[:4]
+    shares = keepers.assign_shares(lambda peer: peer not in absent)
+    assert len(shares) == min(len(keepers.shares), server_count - 4)
+    assert all(share.startswith(keepers.shares.get(peer, b"")) for peer, share in shares.items())
 
 
 @pytest.mark.parametrize("server_count", [20, 32, 100])
-def test_leaving_server_changes_few_other_shares(server_count):
-    before, changed_count, case_count = build_keepers(server_count), 0, 0
-    for peer in range(server_count):
-        after = Keepers(before.servers - PeerSet.from_indices([peer]), ToleratedLoss(0, 30))
-        for old, new in zip(before.groups, after.groups, strict=True):
-            changed_count += sum(old.get(keeper) != share for keeper, share in new.items())
-            case_count += peer in old
-    assert changed_count <= 2 * case_count
+def test_leaving_server_changes_few_other_fragments(server_count):
+    before, changed_count = build_keepers(server_count), 0
+    for peer in before.shares:
+        servers = before.servers - PeerSet.from_indices([peer])
+        after = Keepers(servers, ToleratedLoss(server_count, 30)).shares
+        changed_count += sum(len({*after[p]} - {*before.shares.get(p, b"")}) for p in after)
+    assert changed_count <= 2 * sum(map(len, before.shares.values()))

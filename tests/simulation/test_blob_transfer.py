@@ -5,10 +5,10 @@ from collections import Counter
 
 import pytest
 
+from tallynet.protocol.chain.transfer_gate import BURST_SECONDS
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.blobs import BlobRequest, StoreBlob
 from tallynet.protocol.records.blob import hash_blob
-from tallynet.protocol.services.blobs.transfer_gate import BURST_SECONDS, MAX_YIELD_SECONDS
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -60,7 +60,7 @@ def list_keepers(simulation, round_number=1):
     ]
 
 
-@pytest.mark.parametrize(("peer_count", "keeper_count"), [(1, 1), (5, 5), (12, 12), (50, 32)])
+@pytest.mark.parametrize(("peer_count", "keeper_count"), [(1, 1), (5, 5), (12, 12), (32, 32)])
 def test_blob_is_fetched_from_a_quarter_of_its_keepers(peer_count, keeper_count):
     simulation = start_network(peer_count, FIXED_RATES)
     assert store_blob(simulation, 0)
@@ -83,7 +83,7 @@ def test_healthy_fetch_asks_only_the_keepers_that_it_needs():
         lambda _, peer, frame: requests.update(peer for m in frame if type(m) is BlobRequest)
     )
     assert fetch_blob(simulation, reader) == DATA
-    assert list(requests.values()) == [1] * 8
+    assert list(requests.values()) == [1] * 12  # each has 2 of the 24 fragments
 
 
 def test_substitutes_store_the_shares_of_silent_keepers():
@@ -92,7 +92,7 @@ def test_substitutes_store_the_shares_of_silent_keepers():
     assert store_blob(simulation, 0)
     assert len(list_keepers(simulation)) >= 30
 
-    simulation.stop_peers(list_keepers(simulation)[8:])
+    simulation.stop_peers(list_keepers(simulation)[12:])
     assert fetch_blob(simulation, list_keepers(simulation)[0]) == DATA
 
 
@@ -123,7 +123,7 @@ def test_failed_search_names_its_silent_sources_and_continues():
     assert fetch_blob(simulation, 0) == DATA
 
 
-def test_transfers_start_one_second_after_a_decision():
+def test_transfers_start_two_seconds_after_a_decision():
     simulation, times = start_network(5, FIXED_RATES), []
     simulation.chain.on_decision.append(lambda _: times.append(simulation.scheduler.now))
     simulation.hooks.on_send.append(
@@ -133,7 +133,7 @@ def test_transfers_start_one_second_after_a_decision():
     )
     run_round(simulation, range(5))
     assert store_blob(simulation, 0)
-    assert times[1] - times[0] >= 1
+    assert times[1] - times[0] >= 2
 
 
 def test_transfers_yield_to_the_first_seconds_of_a_round():
@@ -145,7 +145,7 @@ def test_transfers_yield_to_the_first_seconds_of_a_round():
 
 def test_rounds_without_a_pause_do_not_starve_their_sums():
     simulation = start_network(5, FIXED_RATES)
-    end_time = simulation.scheduler.now + 2 * MAX_YIELD_SECONDS
+    end_time = simulation.scheduler.now + 60
     while simulation.scheduler.now < end_time:
         admit_votes(simulation, [0])
         simulation.scheduler.advance_time(2)
@@ -159,12 +159,12 @@ def test_later_height_confirms_a_blob_without_sending_it_again():
     simulation.scheduler.advance_time(60)
     request_checkpoint(simulation, 0)
     simulation.wait_for_catch_up(range(5), TIMEOUT_SECONDS)
-    sizes = []
+    chunks = []
     simulation.hooks.on_send.append(
-        lambda _, __, frame: sizes.extend(len(m.fragments) for m in frame if type(m) is StoreBlob)
+        lambda _, __, frame: chunks.extend(m.chunk for m in frame if type(m) is StoreBlob)
     )
     assert store_blob(simulation, 0)
-    assert sizes == [0] * 4
+    assert chunks == [None] * 4
 
 
 def test_recorded_blobs_are_not_confirmed_again():

@@ -6,7 +6,6 @@ from tallynet.protocol.genesis import Settings
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
-from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -15,11 +14,6 @@ from tests.simulation.support import (
     start_network,
     start_peers,
     submit_votes,
-)
-
-# A round that exceeds its own limit raises `AssertionError`, and so still fails the test.
-SLOW_CATCH_UP = pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="hang-222: a fold delays the proof of freshness"
 )
 
 
@@ -66,11 +60,11 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
 @pytest.mark.parametrize(
     ("server_count", "server", "uptime_seconds"),
     [
-        pytest.param(5, 3, 20, marks=SLOW_CATCH_UP),
+        (5, 3, 20),
         (5, 1, 40),
         (7, 3, 20),
         (7, 1, 40),
-        pytest.param(3, 2, 15, marks=SLOW_CATCH_UP),
+        (3, 2, 15),
     ],
 )
 def test_round_outlasts_a_long_recovery(server_count, server, uptime_seconds):

@@ -192,22 +192,23 @@ def test_fold_of_another_tally_than_the_final_one_is_not_recorded(monkeypatch):
 
 
 def test_round_that_cannot_be_folded_blocks_no_other(monkeypatch):
-    monkeypatch.setattr(fold_driver, "MAX_ACTIVE_FOLD_COUNT", 1)
+    monkeypatch.setattr(fold_driver.FoldDriver, "_is_recent", lambda *_: False)
     simulation = start_fleet()
     simulation.network.lost_types.add(StoreBlob)
-    for _ in range(2):
+    for _ in range(3):
         run_round(simulation, PEERS)
 
     store_blob = BlobService.store_blob
     monkeypatch.setattr(
         BlobService,
         "store_blob",
-        lambda self, number, data, **flags: number == 1 and store_blob(self, number, data, **flags),
+        lambda self, number, data, **flags: number == 3 and store_blob(self, number, data, **flags),
     )
     simulation.network.lost_types.clear()
-    wait_for_sum(simulation, 1, 1)
-    assert list_sums(simulation) == [(1, 1)]
+    wait_for_sum(simulation, 3, 1)
+    assert list_sums(simulation) == [(3, 1)]
     monkeypatch.setattr(BlobService, "store_blob", store_blob)
+    wait_for_sum(simulation, 1, 1)
     wait_for_sum(simulation, 2, 1)
 
 

@@ -80,6 +80,7 @@ def test_read_continues_with_another_executor_after_the_pages_that_have_arrived(
     assert len({page for _, page in pages}) == len(pages)
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_parallel_reads_count_each_slice_once(monkeypatch):
     simulation, round_numbers, counts = start_fleet(3), range(1, 9), Counter()
     for _ in round_numbers:

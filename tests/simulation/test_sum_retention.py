@@ -10,7 +10,7 @@ from tallynet.protocol.interface import Key, Table, VoteState
 from tallynet.protocol.messages.blobs import BlobReply, BlobRequest
 from tallynet.protocol.messages.tallying import RestoreRequest
 from tallynet.protocol.records import manifest as manifests
-from tallynet.protocol.roles.maintenance import repair_budget
+from tallynet.protocol.records.blob import WHOLE
 from tallynet.protocol.services.dispersal.upload_bases import RETENTION_SECONDS
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import build_member
@@ -233,9 +233,8 @@ def test_status_names_a_round_until_its_blobs_are_on_the_disk():
     assert sorted(simulation.nodes[0].storage.tables[Table.BLOB]) == list(ROUNDS)
 
 
-def test_repair_of_small_blobs_is_not_paced_by_slow_round_trips(monkeypatch):
+def test_repair_of_small_blobs_is_not_paced_by_slow_round_trips():
     simulation, counts = start_with_sums(5), []
-    monkeypatch.setattr(repair_budget.RepairBudget, "adjust_scale", lambda *_, **__: None)
     simulation.hooks.on_send.append(
         lambda _, __, frame: counts.append(sum(type(m) is BlobRequest for m in frame))
     )
@@ -399,10 +398,10 @@ def test_dead_server_with_the_only_copy_is_removed_only_with_a_confirmation():
     wait_for_removal(simulation, [0])
 
 
-def test_removal_waits_for_the_keepers_of_each_group_in_a_large_fleet():
-    """Three are under a twelfth of all servers, and over a twelfth of a group."""
-    simulation = start_with_sums(60)
-    group = list(simulation.chain.list_keeper_groups()[0])
+def test_removal_waits_for_the_keepers_in_a_large_fleet():
+    """Three are under a twelfth of all servers, and over a twelfth of the keepers."""
+    simulation = start_with_sums(50)
+    group = list(simulation.chain.get_keeper_shares())
     simulation.network.lost_types = {BlobReply}
     destroy_rows(simulation, group[:3], lambda key: key.table is Table.BLOB)
     submit_removals(simulation, group[0], group[-1:])
@@ -413,16 +412,16 @@ def test_removal_waits_for_the_keepers_of_each_group_in_a_large_fleet():
 # Permissions and labels
 
 
-def test_only_keepers_of_a_blob_get_it_without_the_tally_permission():
+def test_only_keepers_get_a_blob_without_the_tally_permission():
     simulation = start_with_sums(40, 1, minimum_label_votes=2)
-    stored, groups = simulation.chain.get_ledger(1).sum, simulation.chain.list_keeper_groups()
+    stored, keepers = simulation.chain.get_ledger(1).sum, simulation.chain.get_keeper_shares()
     authorizer = simulation.nodes[0].process.peer._authorizer
 
     def list_readers(blob_hash):
-        request = BlobRequest(simulation.chain.epoch.height, 1, blob_hash)
+        request = BlobRequest(simulation.chain.epoch.height, 1, blob_hash, WHOLE)
         return {peer for peer in range(41) if authorizer.is_authorized(peer, request)}
 
-    assert list_readers(bytes([1] * 32)) == set(groups[1])
+    assert list_readers(bytes([1] * 32)) == set(keepers) != set(range(40))
     assert list_readers(stored.manifest_hash) == set(range(41))
     read_tally(simulation, 40, 1)
 

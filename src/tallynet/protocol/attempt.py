@@ -334,6 +334,13 @@ class Attempt:
         is_tallying = self.store.get_closed_set(self.cell.index) is not None
         return is_tallying or self.voter.is_waiting or not self._disperser.is_idle
 
+    @property
+    def is_closing(self) -> bool:
+        """Whether the last votes of this peer's cell, its tally or the proposal are under way."""
+        has_last_votes = bool(self.store.fragments) and self.holder.is_voting_ending
+        is_closed = self.store.get_closed_set(self.cell.index) is not None
+        return has_last_votes or is_closed or self.relay.has_proposal()
+
     def describe_disk(self) -> str:
         return self._services.freshness.describe_disk(self.epoch)
 

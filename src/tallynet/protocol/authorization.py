@@ -239,7 +239,7 @@ class Sender:
         return self.is_registered(message) and (
             message.blob_hash == stored.manifest_hash
             or (is_own and authorizer.is_tally_permitted(number, permission))
-            or bool(get_current_keepers(chain).get_indices(self.index, message.blob_hash))
+            or self.index in get_current_keepers(chain).shares
         )
 
     def _find_streaming_plan(self, edge: Edge) -> TallyPlan | None:

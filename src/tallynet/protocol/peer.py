@@ -20,6 +20,7 @@ from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History, compute_chain_tag
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.transfer_gate import TransferGate
 from tallynet.protocol.chain.trust import Trust
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.coordination.peer_services import PeerServices
@@ -73,7 +74,6 @@ from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan, describe_history_source
 from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.protocol.services.blobs.service import BlobService
-from tallynet.protocol.services.blobs.transfer_gate import TransferGate
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
@@ -143,11 +143,7 @@ class Peer:
             environment, detector, random, history, contact_peers, lambda: self.lacks_quorum
         )
         self._labels = LabelStore(environment, detector, disk, history)
-        gate = TransferGate(
-            environment,
-            lambda: self._attempt is not None and self._attempt.is_voting,
-            lambda: self._attempt is not None and self._attempt.is_link_busy,
-        )
+        gate = TransferGate(environment, history, lambda: self._attempt)
         self._blobs = BlobService(environment, detector, disk, history, gate)
         self._height_states = HeightStates(
             environment,

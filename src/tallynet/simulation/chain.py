@@ -59,10 +59,10 @@ class Chain:
     def get_ledger(self, round_number: int) -> Ledger:
         return self._history.get_ledger(round_number)
 
-    def list_keeper_groups(self) -> list[Shares]:
-        """Return the groups that must have the recorded sums."""
+    def get_keeper_shares(self) -> Shares:
+        """Return the keepers that must have the recorded sums, each with its share."""
         history = self._history
-        return get_current_keepers(history).groups if history.recorded_sums else []
+        return get_current_keepers(history).shares if history.recorded_sums else {}
 
     def get_epoch(self, height: int) -> Epoch:
         return self._epochs[height - 1]

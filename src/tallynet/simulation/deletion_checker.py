@@ -10,7 +10,13 @@ from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.records.batch import Sum
-from tallynet.protocol.records.blob import rebuild_blob
+from tallynet.protocol.records.blob import (
+    BLOB_HASH_BYTES,
+    WHOLE,
+    WHOLE_INDEX,
+    rebuild_blob,
+    split_share,
+)
 from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.manifest import Manifest, decode_part
 from tallynet.protocol.records.serialization import decode_value
@@ -37,8 +43,8 @@ class DeletionChecker:
         self._chain = chain
         self._ledgers = ledgers
         self._promises = promises
-        # By (round, blob hash), then by (peer, fragment index): fsynced, and not deleted since.
-        self._blobs: defaultdict[tuple[int, bytes], dict[tuple[int, int], bytes]] = defaultdict(
+        # By (round, blob hash), then by (peer, share indices): fsynced, and not deleted since.
+        self._blobs: defaultdict[tuple[int, bytes], dict[tuple[int, bytes], bytes]] = defaultdict(
             dict
         )
         self._blob_hashes: dict[Sum, set[bytes]] = {}  # of the recorded sums
@@ -49,7 +55,8 @@ class DeletionChecker:
     def _record_blobs(self, process: Process, batch: WriteBatch) -> None:
         for (table, round_number, name), row in batch.rows.items():
             if table is Table.BLOB:
-                self._blobs[round_number, name[:-1]][process.index, name[-1]] = row
+                blob_hash, indices = name[:BLOB_HASH_BYTES], name[BLOB_HASH_BYTES:]
+                self._blobs[round_number, blob_hash][process.index, indices] = row
 
     def _check_sum(self, stored: Sum, votes: Admissions) -> None:
         """The decision that records `stored` lets every peer delete `votes`."""
@@ -65,11 +72,16 @@ class DeletionChecker:
 
     def _read_blob(self, stored: Sum, blob_hash: bytes) -> bytes:
         self._blob_hashes[stored].add(blob_hash)
-        fragments, epoch = self._blobs[stored.round_number, blob_hash], self._chain.epoch
+        shares, epoch = self._blobs[stored.round_number, blob_hash], self._chain.epoch
         deciding = self._chain.get_epoch(epoch.height - 1)
         servers = deciding.registry.servers - deciding.layout.leaving
-        keepers = {peer for peer, _ in fragments if peer in epoch.registry.servers}
-        blob = rebuild_blob(blob_hash, {index: row for (_, index), row in fragments.items()})
+        keepers = {peer for peer, _ in shares if peer in epoch.registry.servers}
+        fragments: dict[int, bytes] = {}
+        for (_, indices), row in shares.items():
+            fragments |= split_share(row, indices)
+        if sum(indices == WHOLE for _, indices in shares) == 1 < len(keepers):
+            fragments.pop(WHOLE_INDEX, None)  # the writer's own copy must not hide a lack
+        blob = rebuild_blob(blob_hash, fragments)
         if blob is None or 2 * len(keepers) <= min(_MAX_KEEPER_COUNT, len(servers)):
             detail = f"{stored} is recorded while only {keepers} of {servers} have one of its blobs"
             raise ViolationError("ledger_deletion", detail)
@@ -85,8 +97,8 @@ class DeletionChecker:
                 self._check_vote_deletion(process.index, key.number, voter, vote_id)
 
     def _check_blob_deletion(self, peer: int, key: Key) -> None:
-        blob_hash, stored = key.name[:-1], self._ledgers.rounds[key.number].stored
-        self._blobs[key.number, blob_hash].pop((peer, key.name[-1]), None)
+        blob_hash, stored = key.name[:BLOB_HASH_BYTES], self._ledgers.rounds[key.number].stored
+        self._blobs[key.number, blob_hash].pop((peer, key.name[BLOB_HASH_BYTES:]), None)
         is_retained = key.number > self._chain.last_expired_round
         if is_retained and stored is not None and blob_hash in self._blob_hashes[stored]:
             raise ViolationError("ledger_deletion", f"peer {peer} deletes a blob of {stored}")

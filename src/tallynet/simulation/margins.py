@@ -5,9 +5,9 @@ from collections.abc import Iterable
 
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.dispersal import Fragment
-from tallynet.protocol.placement.keepers import GROUP_SIZE
+from tallynet.protocol.placement.keepers import MAX_SMALL_GROUP_SIZE
 from tallynet.protocol.records.batch import Sum
-from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX
+from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE
 from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.simulation import Simulation
@@ -78,9 +78,11 @@ def _count_group_losses(simulation: Simulation, server_count: int) -> int:
 
     A large fleet survives the tolerated loss only with some probability.
     """
-    group_size = min(server_count, GROUP_SIZE)
+    group_size = min(server_count, len(simulation.chain.get_keeper_shares()))
+    is_small = len(simulation.chain.epoch.registry.servers) <= MAX_SMALL_GROUP_SIZE
+    limit = group_size * (75 if is_small else 60) // 100 - group_size // 12
     loss_count = len(simulation.chain.epoch.registry.acceptors) * 3 // 10
-    return min(max(1, loss_count), group_size * 3 // 4 - group_size // 12, server_count - 1)
+    return min(max(1, loss_count), limit, server_count - 1)
 
 
 def _check_batch_margin(simulation: Simulation, height: int, votes: Admissions) -> None:
@@ -119,13 +121,11 @@ def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
 
 
 def _needs_offline_keeper(simulation: Simulation, running: set[int]) -> bool:
-    for shares in simulation.chain.list_keeper_groups():
-        loads = sorted(len(shares[peer]) for peer in running.intersection(shares))
-        surviving = loads[: len(loads) - max(1, _count_group_losses(simulation, len(loads)))]
-        required_count = 1 if (WHOLE_INDEX,) in shares.values() else DATA_FRAGMENT_COUNT
-        if len(loads) < len(shares) and sum(surviving) < required_count:
-            return True
-    return False
+    shares = simulation.chain.get_keeper_shares()
+    loads = sorted(len(shares[peer]) for peer in running.intersection(shares))
+    surviving = loads[: len(loads) - max(1, _count_group_losses(simulation, len(loads)))]
+    required_count = 1 if WHOLE in shares.values() else DATA_FRAGMENT_COUNT
+    return len(loads) < len(shares) and sum(surviving) < required_count
 
 
 def _count_losses(simulation: Simulation, old_cell_count: int) -> int:

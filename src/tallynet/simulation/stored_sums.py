@@ -5,7 +5,13 @@ from collections.abc import Iterable
 
 from tallynet.protocol.interface import Table
 from tallynet.protocol.records.batch import Sum
-from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX, rebuild_blob
+from tallynet.protocol.records.blob import (
+    BLOB_HASH_BYTES,
+    DATA_FRAGMENT_COUNT,
+    WHOLE,
+    rebuild_blob,
+    split_share,
+)
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.serialization import decode_value
@@ -35,10 +41,9 @@ def read_blob_indices(
     for peer in peers:
         rows = simulation.nodes[peer].storage.read_rows(Table.BLOB, stored.round_number)
         for name, data in rows.items():
-            blob_hash, index = name[:-1], name[-1]
-            fragments[blob_hash][index] = data
-            is_whole = index == WHOLE_INDEX
-            indices[blob_hash][peer].update(range(DATA_FRAGMENT_COUNT) if is_whole else [index])
+            blob_hash, share = name[:BLOB_HASH_BYTES], name[BLOB_HASH_BYTES:]
+            fragments[blob_hash] |= split_share(data, share)
+            indices[blob_hash][peer].update(range(DATA_FRAGMENT_COUNT) if share == WHOLE else share)
     if (encoded := rebuild_blob(stored.manifest_hash, fragments[stored.manifest_hash])) is None:
         return None
     hashes = [item for part in decode_value(encoded, Manifest).parts for item in part.blob_hashes]

@@ -7,6 +7,7 @@ The payloads are part of the disk and wire formats. Each file's docstring gives 
 - other labels, or a low-bandwidth voter's upload against its previous vote: changes.py;
 - labels with count exponents: labels.py;
 - a partial tally: tally_codec.py;
+- a part of a stored tally: stored_codec.py;
 - a parity fragment: erasure.py.
 
 A slice decodes without the others. Its bytes are the same on every platform, because any peer that

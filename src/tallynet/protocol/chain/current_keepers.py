@@ -15,17 +15,24 @@ def get_remaining_servers(history: History) -> PeerSet:
 
 
 def get_current_keepers(history: History) -> Keepers:
-    """A short absence moves no fragment, unless a leaving server waits for its successors.
-
-    The sum of a recovered batch needs a majority of all servers, and the round waits for it. So
-    those that the chain lists as absent are keepers then, since they may have returned.
-    """
+    """A short absence moves no fragment, unless a leaving server waits for its successors."""
     epoch, servers = history.epoch, get_remaining_servers(history)
-    needs_all = epoch.ledger.has_recovered_batch and not epoch.layout.leaving
-    if len(servers) > MAX_WHOLE_COPY_COUNT and not needs_all:
+    if len(servers) > MAX_WHOLE_COPY_COUNT:
         present = epoch.layout.reachable if epoch.layout.leaving else history.recently_reachable
         servers = (servers & present) or servers
     return build_keepers(servers, compute_tolerated_loss(epoch.registry))
+
+
+def get_writing_keepers(history: History) -> Keepers:
+    """Return the servers to which new blobs go.
+
+    The sum of a recovered batch needs a majority of all servers, and the round waits for it. So
+    those that the chain lists as absent count then, since they may have returned.
+    """
+    epoch = history.epoch
+    if not epoch.ledger.has_recovered_batch:
+        return get_current_keepers(history)
+    return build_keepers(get_remaining_servers(history), compute_tolerated_loss(epoch.registry))
 
 
 def are_receipts_reliable(history: History, restarted: PeerSet) -> bool:
@@ -33,5 +40,5 @@ def are_receipts_reliable(history: History, restarted: PeerSet) -> bool:
 
     The keepers among `restarted` have started during the height, perhaps with an old or empty disk.
     """
-    groups = get_current_keepers(history).groups
-    return all(4 * sum(peer in restarted for peer in shares) <= len(shares) for shares in groups)
+    shares = get_writing_keepers(history).shares
+    return 4 * sum(peer in restarted for peer in shares) <= len(shares)

@@ -105,16 +105,19 @@ class TallyPlan:
             return self._history.epoch.is_server(peer)
         if self.batch is not None and self.graph.is_complete(edge.task):
             return self._is_sum_executor(peer, edge)
+        if self.needs_fold and (task := self.graph.find_store_task(edge)) is not None:
+            return peer in self.iterate_executors(task)
         return any(
             consumed == edge and peer in self.iterate_executors(consumer)
             for consumer, consumed in self.graph.list_consumers(edge.task)
         )
 
     def is_needed_by_fold(self, edge: Edge) -> bool:
-        """Return whether `edge` has blob hashes, or a partial tally of an unfinished fold."""
+        """Return whether `edge` has blob hashes, or a tally that an unfinished fold moves."""
         if self.graph.get_kind(edge.task) in FOLD_KINDS:
             return True
-        return not self.graph.is_complete(edge.task) and self.needs_fold
+        is_moved = not self.graph.is_complete(edge.task) or self.graph.find_store_task(edge)
+        return bool(is_moved) and self.needs_fold
 
     def _is_sum_executor(self, peer: int, edge: Edge) -> bool:
         history, bounds = self._history, list_sum_bounds(self.epoch.settings.probe_count)

@@ -1,41 +1,51 @@
-"""The transfer of blobs. A blob belongs to one round, and expires with it."""
+"""The transfer of blobs. A blob belongs to one round, and expires with it.
+
+A share travels in chunks, each after the answer to the previous one. So no send queue holds much
+of it, and a transfer continues where it has stopped.
+"""
 
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, Struct
 
 from tallynet.consensus.messages import Natural
 from tallynet.protocol.messages.base import Message
-from tallynet.protocol.records.blob import (
-    WHOLE_INDEX,
-    BlobFragments,
-    BlobHash,
-    FragmentIndex,
-)
+from tallynet.protocol.records.blob import MAX_SHARE_BYTES, WHOLE_INDEX, BlobHash, ShareIndices
 from tallynet.protocol.records.permission import TallyPermission
+
+
+class ShareChunk(Struct, frozen=True, array_like=True):
+    indices: ShareIndices
+    share_bytes: Annotated[int, Meta(ge=0, le=MAX_SHARE_BYTES)]
+    offset: Natural
+    data: bytes
 
 
 class StoreBlob(Message, tag=120):
     round_number: Natural
     blob_hash: BlobHash
-    fragments: BlobFragments  # empty if it only asks for a receipt
+    chunk: ShareChunk | None  # None if it only asks for a receipt
 
 
 class BlobReceipt(Message, tag=121):
-    """The sender has fsynced these fragments."""
-
     round_number: Natural
     blob_hash: BlobHash
-    indices: Annotated[tuple[FragmentIndex, ...], Meta(max_length=WHOLE_INDEX + 1)]
+    indices: Annotated[bytes, Meta(max_length=WHOLE_INDEX + 1)]  # the sender has fsynced these
+    offset: Natural = 0  # of the next chunk of an incomplete share
 
 
 class BlobRequest(Message, tag=122):
+    """A server that has the whole blob answers with the share `indices`, any other with its own."""
+
     round_number: Natural
     blob_hash: BlobHash
+    indices: ShareIndices
+    offset: Natural = 0
     permission: TallyPermission | None = None
 
 
 class BlobReply(Message, tag=123):
     round_number: Natural
     blob_hash: BlobHash
-    fragments: BlobFragments  # empty if the sender has none
+    requested_indices: ShareIndices
+    chunk: ShareChunk | None  # None if the sender has no fragment

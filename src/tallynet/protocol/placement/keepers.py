@@ -1,18 +1,18 @@
 """Which servers store which fragments of a blob.
 
-A blob's hash selects one of `GROUP_COUNT` groups. Each group ranks the servers by a hash, and the
-first `GROUP_SIZE` are its *keepers*. A keeper's fragment indices also come from a hash of its peer
-index. So a server that joins or leaves changes the share of few others.
+The servers are ranked by a hash, and the first ones are the *keepers*: as many as the tolerated
+loss requires. A keeper's fragment indices also come from a hash of its peer index. So a server that
+joins or leaves changes the share of few others. See journal/decisions/blobs.md.
 """
 
+import bisect
 import math
-from collections.abc import Callable, Iterator, Mapping
-from functools import cached_property, lru_cache
+from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property, lru_cache, partial
 from itertools import count, islice
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.placement.placement import (
@@ -22,30 +22,31 @@ from tallynet.protocol.placement.placement import (
     mix_integers,
 )
 from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
-from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX
+from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, FRAGMENT_INDICES, WHOLE
 from tallynet.protocol.records.registry import Registry, compute_share
 
-GROUP_COUNT = 4
-GROUP_SIZE = 32
-MAX_WHOLE_COPY_COUNT = 7  # in a group of up to this size, each keeper has the blob itself
-# If the tolerated loss is likelier than this to leave a group too few keepers, their shares double.
-MAX_GROUP_LOSS_PROBABILITY = 1e-5
+MAX_WHOLE_COPY_COUNT = 7  # of up to this many servers, each has the blob itself
+MAX_SMALL_GROUP_SIZE = 32  # of up to this many, each is a keeper, and any quarter rebuilds a blob
+MAX_LOSS_PROBABILITY = 1e-6  # that the tolerated loss leaves too few keepers of a larger fleet
+MIN_STORED_FRAGMENT_COUNT = 60  # slack for a larger loss: any 40% of the keepers rebuild a blob
 
-Shares = Mapping[int, tuple[int, ...]]  # fragment indices by keeper
-
-
-def get_blob_group(blob_hash: bytes) -> int:
-    return blob_hash[0] % GROUP_COUNT
+Shares = Mapping[int, bytes]  # fragment indices by keeper
 
 
 class ToleratedLoss(NamedTuple):
-    peer_count: int  # up to `GROUP_SIZE` servers survive a loss that takes only servers
-    server_percent: int  # what it takes of more servers, be it random, one cohort or the fastest
+    acceptor_count: int
+    server_percent: int  # what it takes of the servers at most, as one cohort or the fastest peers
+
+    @property
+    def peer_count(self) -> int:
+        return self.acceptor_count * TOLERATED_LOSS_PERCENT // 100
 
     def count_lost_servers(self, server_count: int) -> int:
-        if server_count <= GROUP_SIZE:
-            return self.peer_count
-        return compute_share(server_count, self.server_percent)
+        """A small group survives a loss that takes only servers."""
+        lost_count = compute_share(server_count, self.server_percent)
+        if server_count <= MAX_SMALL_GROUP_SIZE:
+            lost_count = self.peer_count
+        return min(lost_count, server_count * MAX_SERVER_LOSS_PERCENT // 100)
 
 
 @lru_cache(maxsize=1)
@@ -67,7 +68,7 @@ def compute_tolerated_loss(registry: Registry) -> ToleratedLoss:
     cohort_counts = cohort_servers * np.minimum(sizes, lost_count) // np.maximum(sizes, 1)
     server_count = int(max(is_server[is_faster].sum() + equal_count, cohort_counts.max()))
     percent = 100 * server_count // max(1, len(registry.servers))
-    return ToleratedLoss(lost_count, max(TOLERATED_LOSS_PERCENT, percent))
+    return ToleratedLoss(len(registry.acceptors), max(TOLERATED_LOSS_PERCENT, percent))
 
 
 class Keepers:
@@ -76,89 +77,101 @@ class Keepers:
         self._loss = loss
 
     @cached_property
+    def ranking(self) -> list[int]:
+        """All servers: the keepers, and then their substitutes."""
+        peers = np.fromiter(self.servers, np.uint64)
+        hashes = mix_integers(np.zeros_like(peers), peers)
+        return list(map(int, peers[np.argsort(hashes, kind="stable")]))
+
+    @cached_property
+    def shares(self) -> Shares:
+        keeper_count, share_size = _plan_group(len(self.servers), self._loss)
+        return _assign_indices(self.ranking[:keeper_count], share_size, {})
+
+    @property
     def groups(self) -> list[Shares]:
-        return [self.assign_shares(group, lambda _: True) for group in range(GROUP_COUNT)]
+        return [self.shares]
 
-    def get_indices(self, peer: int, blob_hash: bytes) -> tuple[int, ...]:
-        return self.groups[get_blob_group(blob_hash)].get(peer, ())
+    def assign_shares(self, is_available: Callable[[int], bool]) -> Shares:
+        """Return the shares of the available keepers, and of a substitute for each other one.
 
-    def is_keeper(self, peer: int) -> bool:
-        return any(peer in shares for shares in self.groups)
-
-    def iterate_candidates(self, group: int) -> Iterator[int]:
-        """Yield all servers: the keepers, and then their substitutes."""
-        return map(int, self._rankings[group])
-
-    def assign_shares(self, group: int, is_available: Callable[[int], bool]) -> Shares:
-        peers = list(islice(filter(is_available, self.iterate_candidates(group)), GROUP_SIZE))
-        if len(peers) <= MAX_WHOLE_COPY_COUNT:
-            return dict.fromkeys(peers, (WHOLE_INDEX,))
-        # Any quarter of the group rebuilds a blob.
-        share_size = math.ceil(DATA_FRAGMENT_COUNT / math.ceil(len(peers) / 4))
-        return _assign_indices(tuple(peers), max(share_size, 2 if self._are_servers_scarce else 1))
+        If there are too few substitutes, the shares grow.
+        """
+        peers = list(islice(filter(is_available, self.ranking), len(self.shares)))
+        if peers == list(self.shares):
+            return self.shares
+        server_count = len(self.servers if len(peers) == len(self.shares) else peers)
+        keeper_count, share_size = _plan_group(server_count, self._loss)
+        return _assign_indices(peers[:keeper_count], share_size, self.shares)
 
     def find_essential_keepers(self, silent: PeerSet) -> PeerSet:
-        """Return the silent keepers of a group whose others alone lack the margin.
+        """Return the silent keepers if the others alone lack the margin.
 
         That is the tolerated loss, but at least one and at most three quarters of the servers left.
         """
-        server_count = len(self.servers - silent)
-        lost_count = min(
-            self._loss.count_lost_servers(server_count),
-            server_count * MAX_SERVER_LOSS_PERCENT // 100,
+        if not (peers := silent & PeerSet.from_indices(self.shares)):
+            return NO_PEERS
+        server_count, share = len(self.servers - silent), self.shares[peers.get_lowest()]
+        lost_count = min(server_count, max(1, self._loss.count_lost_servers(server_count)))
+        required_count = 1 if share == WHOLE else math.ceil(DATA_FRAGMENT_COUNT / len(share))
+        probability = _compute_loss_probability(
+            server_count, lost_count, len(self.shares) - len(peers), required_count
         )
-        for shares in self.groups:
-            if peers := silent & PeerSet.from_indices(shares):
-                share = shares[peers.get_lowest()]
-                required = (
-                    1 if WHOLE_INDEX in share else math.ceil(DATA_FRAGMENT_COUNT / len(share))
-                )
-                present_count = len(shares) - len(peers)
-                if _is_loss_likely(server_count, max(1, lost_count), present_count, required):
-                    return peers
-        return NO_PEERS
-
-    @cached_property
-    def _rankings(self) -> list[NDArray[np.uint64]]:
-        peers = np.fromiter(self.servers, np.uint64)
-        hashes = (mix_integers(np.full_like(peers, group), peers) for group in range(GROUP_COUNT))
-        return [peers[np.argsort(values, kind="stable")] for values in hashes]
-
-    @cached_property
-    def _are_servers_scarce(self) -> bool:
-        """Whether the tolerated loss may leave too few of the keepers that a writer waits for."""
-        server_count = len(self.servers)
-        if server_count <= GROUP_SIZE:  # the loss of a share of them takes that share of a group
-            return False
-        stored_count = count_required_fragments(GROUP_SIZE)
-        return _is_loss_likely(
-            server_count,
-            self._loss.count_lost_servers(server_count),
-            stored_count,
-            DATA_FRAGMENT_COUNT,
-        )
+        limit = MAX_LOSS_PROBABILITY if server_count > MAX_SMALL_GROUP_SIZE else 0
+        return peers if probability > limit else NO_PEERS
 
 
-def _is_loss_likely(server_count: int, lost_count: int, keeper_count: int, required: int) -> bool:
-    """Return whether a random loss of `lost_count` servers may leave under `required` keepers."""
-    lost_count = min(lost_count, server_count)
-    fatal_count = sum(  # hypergeometric
-        math.comb(server_count - lost_count, left) * math.comb(lost_count, keeper_count - left)
-        for left in range(min(required, keeper_count + 1))
+@lru_cache(maxsize=4)
+def _plan_group(server_count: int, loss: ToleratedLoss) -> tuple[int, int]:
+    """Return the number of keepers, and the number of fragments in a share."""
+    if server_count <= MAX_SMALL_GROUP_SIZE:
+        return server_count, math.ceil(DATA_FRAGMENT_COUNT / max(1, math.ceil(server_count / 4)))
+    populations = (
+        (loss.acceptor_count, loss.peer_count),
+        (server_count, loss.count_lost_servers(server_count)),
     )
-    limit = MAX_GROUP_LOSS_PROBABILITY if server_count > GROUP_SIZE else 0
-    return fatal_count / math.comb(server_count, keeper_count) > limit
+
+    def is_safe(keeper_count: int, share_size: int) -> bool:
+        stored_count = count_required_fragments(keeper_count)  # a writer waits for no more
+        required_count = math.ceil(DATA_FRAGMENT_COUNT / share_size)
+        return keeper_count * share_size >= MIN_STORED_FRAGMENT_COUNT and all(
+            _compute_loss_probability(*item, stored_count, required_count) <= MAX_LOSS_PROBABILITY
+            for item in populations
+        )
+
+    for share_size in range(1, len(FRAGMENT_INDICES) // MAX_SMALL_GROUP_SIZE + 1):
+        counts = range(
+            MAX_SMALL_GROUP_SIZE, min(server_count, len(FRAGMENT_INDICES) // share_size) + 1
+        )
+        position = bisect.bisect_left(counts, True, key=partial(is_safe, share_size=share_size))
+        if position < len(counts):
+            return counts[position], share_size
+    raise AssertionError(f"no group of {server_count} servers survives {loss}")
 
 
-@lru_cache(maxsize=2 * GROUP_COUNT)
-def _assign_indices(peers: tuple[int, ...], share_size: int) -> Shares:
-    """Give each peer its first free indices. The first ones do not depend on `share_size`."""
-    shares: dict[int, tuple[int, ...]] = dict.fromkeys(peers, ())
-    used: set[int] = set()
-    for peer in peers * share_size:
-        indices = (mix_integers(peer, probe) % WHOLE_INDEX for probe in count())
-        used.add(index := next(index for index in indices if index not in used))
-        shares[peer] += (index,)
+def _compute_loss_probability(
+    peer_count: int, lost_count: int, keeper_count: int, required_count: int
+) -> float:
+    """Return that of a random loss which leaves under `required_count` keepers."""
+    fatal_count = sum(  # hypergeometric
+        math.comb(peer_count - lost_count, left) * math.comb(lost_count, keeper_count - left)
+        for left in range(min(required_count, keeper_count + 1))
+    )
+    return fatal_count / math.comb(peer_count, keeper_count)
+
+
+def _assign_indices(peers: Sequence[int], share_size: int, initial: Shares) -> Shares:
+    """Extend the `initial` share of each peer by its first free indices, up to `share_size`."""
+    if len(peers) <= MAX_WHOLE_COPY_COUNT:
+        return dict.fromkeys(peers, WHOLE)
+    shares = {peer: initial.get(peer, b"") for peer in peers}
+    used = set(b"".join(shares.values()))
+    for peer in [*peers] * share_size:
+        if len(shares[peer]) < share_size:
+            hashes = (mix_integers(peer, probe) for probe in count(len(shares[peer])))
+            indices = (FRAGMENT_INDICES[value % len(FRAGMENT_INDICES)] for value in hashes)
+            used.add(index := next(index for index in indices if index not in used))
+            shares[peer] += bytes([index])
     return shares
 
 

@@ -6,9 +6,9 @@
     LABEL   takes the complete tally of a probe range; returns its labels and digest
     GATHER  concatenates up to `gather_radix` ranges; the last one runs on the proposer
 
-A *fold* stores the tally of a decided height, through a second tree of the same shape:
+A *fold* stores the tally of a decided height, through a second tree:
 
-    STORE     takes the complete tally of a probe range; stores its blobs, and returns its digest
+    STORE     takes the complete tally of adjacent ranges; stores its blobs, returns the digests
     MANIFEST  concatenates the lists of blobs of up to `gather_radix` ranges
 
 The inputs of a task cover disjoint cells or disjoint probes, and each is a pure function of the
@@ -34,6 +34,8 @@ from tallynet.tally.vector import split_range
 MERGE_LOAD_FACTOR = 3
 # Part of the disk format, like all part bounds: `Final.tally_digest` hashes the parts.
 SUM_PART_COUNT = 128
+# Each keeper hears from every STORE task. So above this number, each joins several MERGE tasks.
+MAX_STORE_TASK_COUNT = 64
 
 
 class TaskKind(enum.Enum):
@@ -48,7 +50,7 @@ class TaskKind(enum.Enum):
 
 CELL_KINDS = (TaskKind.COUNT, TaskKind.MERGE)
 FOLD_KINDS = (TaskKind.STORE, TaskKind.MANIFEST)
-_COLOCATED_KINDS = (TaskKind.LABEL, TaskKind.STORE)  # they run on the peer that has their input
+_COLOCATED_KINDS = (TaskKind.LABEL, TaskKind.STORE)  # they run where their first input is
 
 
 class Task(NamedTuple):
@@ -115,8 +117,12 @@ def _plan_stages(
         bounds = list_sum_bounds(settings.probe_count)
         stages.append(_Stage(TaskKind.SUM, [0, 1], bounds, PROPOSER_COUNT))
     tally_bounds = stages[-1].part_bounds
-    for leaf_kind, inner_kind in ((TaskKind.LABEL, TaskKind.GATHER), FOLD_KINDS):
-        stages.append(_Stage(leaf_kind, [0, 1], bounds := tally_bounds))
+    step = 1 if has_sum else -(-stages[-1].part_count // MAX_STORE_TASK_COUNT)
+    for leaf_kind, inner_kind, bounds in (
+        (TaskKind.LABEL, TaskKind.GATHER, tally_bounds),
+        (*FOLD_KINDS, [*tally_bounds[:-1:step], settings.probe_count]),
+    ):
+        stages.append(_Stage(leaf_kind, [0, 1], bounds))
         while stages[-1].kind is leaf_kind or len(bounds) > 2:
             bounds = [*bounds[: -1 : settings.gather_radix], settings.probe_count]
             add_stage(inner_kind, [0, 1], bounds)
@@ -167,9 +173,14 @@ class TaskGraph:
         return self._stages[task.stage].kind
 
     def find_source(self, task: Task) -> Task:
-        """Return the task whose executors run `task`: its input, or else `task` itself."""
-        is_colocated = self.get_kind(task) in _COLOCATED_KINDS
-        return task._replace(stage=self._tally_stage) if is_colocated else task
+        """Return the task whose executors run `task`: its first input, or else `task` itself."""
+        return self.list_inputs(task)[0].task if self.get_kind(task) in _COLOCATED_KINDS else task
+
+    def find_store_task(self, edge: Edge) -> Task | None:
+        """Return the STORE task that needs `edge` from another peer."""
+        stage = self.root.stage + 1
+        task = Task(stage, 0, bisect.bisect(self._stages[stage].part_bounds, edge.start) - 1)
+        return task if edge in self.list_inputs(task)[1:] else None
 
     def is_complete(self, task: Task) -> bool:
         """Return whether the output of `task` covers every cell, and the ledger."""
@@ -196,8 +207,8 @@ class TaskGraph:
     def list_inputs(self, task: Task) -> list[Edge]:
         if self.get_kind(task) is TaskKind.COUNT:
             return []
-        if (source := self.find_source(task)) != task:
-            return [Edge(source, *self.get_range(task))]
+        if self.get_kind(task) in _COLOCATED_KINDS:
+            return self.list_tally_edges(*self.get_range(task))
         groups = range(*self._stages[task.stage].group_bounds[task.group : task.group + 2])
         return [
             edge
@@ -209,7 +220,7 @@ class TaskGraph:
     def list_consumers(self, task: Task) -> list[tuple[Task, Edge]]:
         """Return the tasks that need output of `task`, each with the edge that it needs.
 
-        STORE tasks are left out: they take their input on their own peer, and only on demand.
+        STORE tasks are left out: they take their inputs only on demand.
         """
         if task in (self.root, self.fold_root):
             return []

@@ -1,7 +1,8 @@
 """A *blob* is an immutable value that is named by its SHA-256. Its code is part of the disk format.
 
-Any `DATA_FRAGMENT_COUNT` fragments with different indices rebuild it, and so does `WHOLE_INDEX`
-alone, which stands for the blob itself.
+Any `DATA_FRAGMENT_COUNT` different fragments rebuild it. All are parity, so they are equally long.
+A *share* is named by one byte for each of its fragment indices, and is the concatenation of those
+fragments. The share `WHOLE` is the blob itself.
 """
 
 import contextlib
@@ -17,29 +18,26 @@ from tallynet.tally.vector import DecodeError, split_range
 
 MAX_BLOB_BYTES = 2**18
 BLOB_HASH_BYTES = 32
-DATA_FRAGMENT_COUNT = 8
+DATA_FRAGMENT_COUNT = 24
+FRAGMENT_INDICES = range(DATA_FRAGMENT_COUNT, MAXIMUM_FRAGMENT_COUNT)
 WHOLE_INDEX = MAXIMUM_FRAGMENT_COUNT
+WHOLE = bytes([WHOLE_INDEX])
+MAX_SHARE_BYTES = MAX_BLOB_BYTES + 2 * DATA_FRAGMENT_COUNT  # with the padding of each fragment
 
 BlobHash = Annotated[bytes, Meta(min_length=BLOB_HASH_BYTES, max_length=BLOB_HASH_BYTES)]
-FragmentIndex = Annotated[int, Meta(ge=0, le=WHOLE_INDEX)]
-BlobFragments = Annotated[
-    dict[FragmentIndex, Annotated[bytes, Meta(max_length=MAX_BLOB_BYTES)]],
-    Meta(max_length=DATA_FRAGMENT_COUNT),
-]
+ShareIndices = Annotated[bytes, Meta(min_length=1, max_length=DATA_FRAGMENT_COUNT)]
 
 
 def hash_blob(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()
 
 
-def covers_indices(stored: Collection[int], required: Collection[int]) -> bool:
-    return WHOLE_INDEX in stored or all(index in stored for index in required)
+def is_valid_share(indices: bytes) -> bool:
+    return indices == WHOLE or len(set(indices).intersection(FRAGMENT_INDICES)) == len(indices)
 
 
-def count_share_bytes(blob_bytes: int, indices: Collection[int]) -> int:
-    return (
-        blob_bytes if WHOLE_INDEX in indices else blob_bytes * len(indices) // DATA_FRAGMENT_COUNT
-    )
+def list_missing_indices(stored: Collection[int], required: bytes) -> bytes:
+    return b"" if WHOLE_INDEX in stored else bytes(i for i in required if i not in stored)
 
 
 def encode_blob(data: bytes, indices: Collection[int]) -> dict[int, bytes]:
@@ -50,14 +48,26 @@ def encode_blob(data: bytes, indices: Collection[int]) -> dict[int, bytes]:
     return select_fragments([data[start:stop] for start, stop in pairwise(bounds)], indices)
 
 
+def join_share(fragments: Mapping[int, bytes], indices: bytes) -> bytes:
+    return b"".join(fragments[index] for index in indices)
+
+
+def split_share(share: bytes, indices: bytes) -> dict[int, bytes]:
+    bounds = pairwise(split_range(0, len(share), len(indices)))
+    return {index: share[start:stop] for index, (start, stop) in zip(indices, bounds, strict=True)}
+
+
 def rebuild_blob(blob_hash: bytes, fragments: Mapping[int, bytes]) -> bytes | None:
-    """Return None unless `fragments` yield the blob. One corrupt fragment needs one spare."""
+    """Return None unless `fragments` yield the blob.
+
+    A run of n corrupt fragments, in the order of `fragments`, needs 2n - 1 spare ones.
+    """
     if (data := fragments.get(WHOLE_INDEX)) is not None and hash_blob(data) == blob_hash:
         return data
-    indices, count = sorted(fragments.keys() - {WHOLE_INDEX}), DATA_FRAGMENT_COUNT
-    if len(indices) < count:
+    indices, count = [index for index in fragments if index != WHOLE_INDEX], DATA_FRAGMENT_COUNT
+    if (spare_count := len(indices) - count) < 0:
         return None
-    for start in range(0, len(indices), len(indices) - count or count):
+    for start in range(0, len(indices), (spare_count + 1) // 2 or count):
         chosen = {index: fragments[index] for index in (indices * 2)[start : start + count]}
         with contextlib.suppress(DecodeError):
             data = b"".join(decode_fragments(chosen, count, MAXIMUM_FRAGMENT_COUNT))

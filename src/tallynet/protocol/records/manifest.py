@@ -1,26 +1,24 @@
 """A stored sum: a manifest, and the blobs that it names. Both are part of the disk format.
 
-A part is the payload of tally/tally_codec.py for its rows, encoded without reference labels, so
-that it outlives them. It is one blob, unless a single row exceeds `MAX_BLOB_BYTES`.
+A part is the payload of tally/stored_codec.py for its rows, cut into blobs.
 """
 
 import bisect
 from collections.abc import Sequence
-from functools import lru_cache
 
 from msgspec import Struct
 
 from tallynet.consensus.messages import Natural
+from tallynet.consensus.peer_set import PeerIndex
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.batch import Sum
 from tallynet.protocol.records.blob import MAX_BLOB_BYTES, hash_blob
 from tallynet.protocol.records.serialization import encode_value
-from tallynet.tally.codec import VectorCodec
 from tallynet.tally.histogram import Tally
-from tallynet.tally.tally_codec import decode_tally, encode_tally
+from tallynet.tally.stored_codec import decode_stored_tally, encode_stored_tally
 
-# An entry takes 2 to 3 bytes. A read decodes whole parts, each in about 4 ms.
-MAX_PART_ENTRY_COUNT = 2**16
+# A larger part has more similar rows, but a read decodes whole parts, each in one step.
+MAX_PART_ENTRY_COUNT = 2**18
 
 
 class TallyPart(Struct, frozen=True, array_like=True):
@@ -29,6 +27,7 @@ class TallyPart(Struct, frozen=True, array_like=True):
     start: Natural
     stop: Natural
     blob_hashes: tuple[bytes, ...]
+    writer: PeerIndex  # of a final tally, it has kept the whole blobs
 
 
 class Manifest(Struct, frozen=True, array_like=True):
@@ -51,19 +50,15 @@ class Manifest(Struct, frozen=True, array_like=True):
         return self.parts[first : bisect.bisect_left(self.parts, stop, key=lambda part: part.start)]
 
 
-def encode_part(tally: Tally, settings: Settings) -> tuple[TallyPart, list[bytes]]:
-    payload = encode_tally(tally, _build_codec(settings))
+def encode_part(tally: Tally, writer: int) -> tuple[TallyPart, list[bytes]]:
+    payload = encode_stored_tally(tally)
     blobs = [payload[i : i + MAX_BLOB_BYTES] for i in range(0, len(payload), MAX_BLOB_BYTES)]
-    return TallyPart(tally.start, tally.stop, tuple(map(hash_blob, blobs))), blobs
+    return TallyPart(tally.start, tally.stop, tuple(map(hash_blob, blobs)), writer), blobs
 
 
 def decode_part(
     part: TallyPart, blobs: Sequence[bytes], voter_count: int, settings: Settings
 ) -> Tally:
     """Invert `encode_part`. The caller has checked `blobs` against their hashes."""
-    return decode_tally(b"".join(blobs), part.start, part.stop, voter_count, _build_codec(settings))
-
-
-@lru_cache(maxsize=1)
-def _build_codec(settings: Settings) -> VectorCodec:
-    return VectorCodec(settings.probe_count, settings.class_count, None)
+    payload = b"".join(blobs)
+    return decode_stored_tally(payload, part.start, part.stop, voter_count, settings.class_count)

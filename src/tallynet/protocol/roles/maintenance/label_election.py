@@ -16,7 +16,7 @@ RANGE_COUNT = 64  # one check reads one range of the probes, which bounds its ti
 
 
 class LabelElection:
-    """One group of keepers does this. The other peers then fetch the labels from those."""
+    """The keepers do this. The other peers then fetch the labels from those."""
 
     def __init__(
         self, environment: Environment, history: History, labels: LabelStore, sums: StoredSums
@@ -53,15 +53,9 @@ class LabelElection:
         for number in self._labels.list_failed_rounds():
             if number not in self._retry_times and self._is_needed(number):
                 stored = self._history.find_final_sum(number)
-                if stored is not None and self._may_read_sums():
+                if stored is not None and self._index in get_current_keepers(self._history).shares:
                     return stored
         return None
-
-    def _may_read_sums(self) -> bool:
-        """If tallies need a permission, a keeper gets only the blobs of its groups."""
-        groups = get_current_keepers(self._history).groups
-        required = groups[:1] if self._settings.minimum_label_votes == 1 else groups
-        return all(self._index in shares for shares in required)
 
     def _elect_next_range(self, stored: Sum) -> None:
         start, stop = self._bounds[len(self._parts) : len(self._parts) + 2]

@@ -25,6 +25,7 @@ class RepairBudget:
         self._clock = environment.clock
         self._timing = environment.identity.timing
         self._start_time = math.inf  # of the transfer in progress
+        self._progress_time = -math.inf
         self._resume_time = self._clock.now
         self.scale = 1.0  # the size of the next transfer, as a multiple of the smallest
 
@@ -34,7 +35,12 @@ class RepairBudget:
 
     @property
     def is_transfer_overdue(self) -> bool:
-        return self._clock.now > self._start_time + self._timing.demand_lease_seconds
+        time = max(self._start_time, self._progress_time)
+        return self._clock.now > time + self._timing.demand_lease_seconds
+
+    def record_progress(self) -> None:
+        """Restart the timeout of the transfer."""
+        self._progress_time = self._clock.now
 
     def check_pause(self) -> bool:
         """Return whether the pause has ended. If not, schedule a check for its end."""

@@ -9,15 +9,13 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Table
 from tallynet.protocol.placement.placement import estimate_upload_seconds
 from tallynet.protocol.records.batch import Sum
-from tallynet.protocol.records.blob import WHOLE_INDEX, covers_indices, encode_blob
+from tallynet.protocol.records.blob import list_missing_indices, rebuild_blob
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.roles.maintenance.repair_backfill import Backfill
-from tallynet.protocol.roles.maintenance.repair_budget import (
-    MAX_TRANSFER_SCALE,
-    TARGET_TRANSFER_SECONDS,
-)
-from tallynet.protocol.services.blobs.service import BlobService
+from tallynet.protocol.services.blobs.service import MAX_ACTIVE_SEARCH_COUNT, BlobService, ShareKey
+
+_Shares = dict[ShareKey, int | None]  # each with the writer of its blob, if the manifest names one
 
 
 class SumRepair(Backfill):
@@ -35,27 +33,23 @@ class SumRepair(Backfill):
         self._history = history
         self._blobs = blobs
         self._sums: dict[int, Sum] = {}  # by round; none while this peer is no keeper
-        self._own_shares: list[tuple[int, ...] | None] = []  # by group
-        # By round, once it is examined: the fragment indices to store, by blob hash.
-        self._missing: dict[int, dict[bytes, tuple[int, ...]]] = {}
-        self._requested: list[tuple[int, bytes]] = []  # the blobs of the current transfer
-        self._transfer_count = 1  # of the blobs in the next transfer
+        self._own_indices = b""
+        self._missing: dict[int, _Shares] = {}  # by round, once it is examined
+        self._requested: _Shares = {}  # those of the current transfer
+        self._received_bytes = 0  # of the current transfer
+        self._transfer_count = 1  # of the shares in the next transfer
         self._damage_count = 0
         self.handle_decisions()
 
     def handle_decisions(self) -> None:
-        history, sums = self._history, self._history.recorded_sums
-        groups = get_current_keepers(history).groups if sums else []
-        shares = [group.get(self._index) for group in groups]
-        sums = dict(sums) if any(shares) else {}
-        replaced = [key for key in self._requested if sums.get(key[0]) != self._sums.get(key[0])]
-        for key in replaced:  # the other keepers delete these blobs
-            self._blobs.discard_search(*key)
-            self._requested.remove(key)
+        history, indices = self._history, b""
+        if history.recorded_sums and self._certificate.is_dialable:
+            indices = get_current_keepers(history).shares.get(self._index, b"")
+        sums = dict(history.recorded_sums) if indices else {}
         for number in self._sums.keys() | sums.keys():
-            if sums.get(number) != self._sums.get(number) or shares != self._own_shares:
+            if sums.get(number) != self._sums.get(number) or indices != self._own_indices:
                 self._examine_again(number)
-        self._sums, self._own_shares = sums, shares
+        self._sums, self._own_indices = sums, indices
 
     def check_timeouts(self) -> None:
         if self._damage_count != self._blobs.store.damage_count:
@@ -74,20 +68,20 @@ class SumRepair(Backfill):
         return self._blobs.gate.check_gate()
 
     def _fetch_round(self, number: int) -> None:
-        missing = self._get_missing_shares(number) if number in self._sums else {}
-        if not self._requested:
-            self._requested = [(number, item) for item in missing][: self._transfer_count]
-        fetched = {key: self._blobs.fetch_blob(*key) for key in self._requested}
-        if not fetched or None in fetched.values():
-            return
-        byte_count = sum(len(data or b"") for data in fetched.values())
-        link_seconds = estimate_upload_seconds(self._certificate, max(1, byte_count))
-        self._budget.adjust_scale(is_full=len(fetched) >= int(self._budget.scale))
-        # Small blobs take round trips and no bandwidth, however long their transfer has lasted.
-        small_count = len(fetched) * TARGET_TRANSFER_SECONDS / link_seconds
-        self._transfer_count = int(min(max(self._budget.scale, small_count), MAX_TRANSFER_SCALE))
-        self._end_transfer(number)
-        self._continue_round(number, link_seconds)
+        if not self._requested and number in self._sums:
+            shares = list(self._get_missing_shares(number).items())
+            self._requested, self._received_bytes = dict(shares[: self._transfer_count]), 0
+        fetched = [self._blobs.fetch_share(*item) for item in self._requested.items()]
+        byte_count = sum(map(self._blobs.count_received_bytes, self._requested))
+        if fetched and None not in fetched:
+            window_count = len(fetched) * self._blobs.window_bytes // max(1, byte_count)
+            limit = min(2 * self._transfer_count, MAX_ACTIVE_SEARCH_COUNT)
+            self._transfer_count = max(1, min(window_count, limit))
+            self._end_transfer(number)
+            self._continue_round(number, estimate_upload_seconds(self._certificate, byte_count))
+        elif byte_count > self._received_bytes or not self._is_link_free():
+            self._received_bytes = byte_count
+            self._budget.record_progress()
 
     def _get_silent_sources(self, number: int) -> PeerSet | None:
         failures = (self._blobs.get_silent_sources(*key) for key in self._requested)
@@ -97,21 +91,20 @@ class SumRepair(Backfill):
         """`_end_transfer` has done that."""
 
     def _end_transfer(self, number: int) -> None:
-        """Store the blobs that have arrived, and put the others last."""
-        requested, self._requested = self._requested, []
-        for key in requested:
-            data, missing = self._blobs.fetch_blob(*key), self._missing.get(key[0], {})
-            self._blobs.discard_search(*key)
-            if (indices := missing.pop(key[1], None)) is None:  # a decision has changed the share
-                continue
-            if data is None:
-                missing[key[1]] = indices
+        """Store the shares that have arrived, and put the others last."""
+        requested, self._requested = self._requested, {}
+        for key, writer in requested.items():
+            share, missing = self._blobs.fetch_share(key, writer), self._missing[number]
+            self._blobs.discard_search(key)
+            del missing[key]
+            if share is None:
+                missing[key] = writer
                 continue
             self._outbox.count_mark(Mark.BLOB_REPAIRED)
-            self._blobs.store.write_fragments(*key, encode_blob(data, indices))
+            self._blobs.store.write_share(*key, share)
             self._disk.call_after_sync(self._outbox.notify_progress)
-            if key[1] == self._sums[key[0]].manifest_hash:
-                del self._missing[key[0]]
+            if key.blob_hash == self._sums[number].manifest_hash:
+                del self._missing[number]
 
     def _get_required_sources(self) -> PeerSet:
         return self._history.epoch.registry.servers
@@ -124,28 +117,29 @@ class SumRepair(Backfill):
         return super()._find_unsearched_round()
 
     def _examine_again(self, number: int) -> None:
+        for key in [key for key in self._requested if key.round_number == number]:
+            self._blobs.discard_search(key)
+            del self._requested[key]
         self._missing.pop(number, None)
         self._restart_round(number)
 
-    def _get_missing_shares(self, number: int) -> dict[bytes, tuple[int, ...]]:
+    def _get_missing_shares(self, number: int) -> _Shares:
         if number not in self._missing:
             self._missing[number] = self._examine_sum(self._sums[number])
         return self._missing[number]
 
-    def _examine_sum(self, stored: Sum) -> dict[bytes, tuple[int, ...]]:
+    def _examine_sum(self, stored: Sum) -> _Shares:
         number, store = stored.round_number, self._blobs.store
         fragments = store.read_fragments(number, stored.manifest_hash) or {}
-        if (encoded := fragments.get(WHOLE_INDEX)) is None:
-            return {stored.manifest_hash: (WHOLE_INDEX,)}
-        hashes = [
-            item for part in decode_value(encoded, Manifest).parts for item in part.blob_hashes
-        ]
+        if (encoded := rebuild_blob(stored.manifest_hash, fragments)) is None:
+            return {ShareKey(number, stored.manifest_hash): None}
+        parts = decode_value(encoded, Manifest).parts
+        writers = {item: part.writer for part in parts for item in part.blob_hashes}
         if self._history.find_final_sum(number) is not None:  # no fold of it is still running
-            store.delete_other_blobs(number, {stored.manifest_hash, *hashes})
-        keepers, present = get_current_keepers(self._history), store.list_indices(number)
-        shares = {item: keepers.get_indices(self._index, item) for item in hashes}
+            store.delete_other_blobs(number, {stored.manifest_hash, *writers})
+        present = store.list_indices(number)
         return {
-            item: indices
-            for item, indices in shares.items()
-            if not covers_indices(present.get(item, ()), indices)
+            ShareKey(number, item, indices): writer
+            for item, writer in writers.items()
+            if (indices := list_missing_indices(present.get(item, ()), self._own_indices))
         }

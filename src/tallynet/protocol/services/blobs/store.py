@@ -1,10 +1,15 @@
-"""This peer's fragments of blobs. Each is one row, and none is kept in memory."""
+"""This peer's shares of blobs. Each is one row, and none is kept in memory."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX
+from tallynet.protocol.records.blob import (
+    BLOB_HASH_BYTES,
+    DATA_FRAGMENT_COUNT,
+    WHOLE_INDEX,
+    split_share,
+)
 
 
 class BlobStore:
@@ -18,22 +23,21 @@ class BlobStore:
         """Return the indices of the fragments that are here, by blob hash."""
         indices: dict[bytes, set[int]] = {}
         for name in self._disk.list_names(Table.BLOB, round_number):
-            indices.setdefault(name[:-1], set()).add(name[-1])
+            indices.setdefault(name[:BLOB_HASH_BYTES], set()).update(name[BLOB_HASH_BYTES:])
         return indices
 
     def read_fragments(self, round_number: int, blob_hash: bytes) -> dict[int, bytes] | None:
         """Return no more than a rebuild needs, or None if an intact row cannot be read now."""
-        indices = self.list_indices(round_number).get(blob_hash, ())
+        names = self._disk.list_names(Table.BLOB, round_number)
         fragments: dict[int, bytes] = {}
-        for index in sorted(indices, reverse=True):
-            key = _build_key(round_number, blob_hash, index)
-            if (row := self._read_row(key)) is not None:
-                fragments[index] = row
-            elif key.name in self._disk.list_names(Table.BLOB, round_number):
+        for name in sorted((name for name in names if name.startswith(blob_hash)), reverse=True):
+            if (row := self._read_row(Key(Table.BLOB, round_number, name))) is not None:
+                fragments |= split_share(row, name[BLOB_HASH_BYTES:])
+            elif name in self._disk.list_names(Table.BLOB, round_number):
                 return None
-            if WHOLE_INDEX in fragments or len(fragments) == DATA_FRAGMENT_COUNT:
+            if WHOLE_INDEX in fragments or len(fragments) >= DATA_FRAGMENT_COUNT:
                 break
-        return fragments
+        return dict(list(fragments.items())[:DATA_FRAGMENT_COUNT])
 
     def verify_next_row(self, rounds: range) -> None:
         """Read one row, so that repeated calls find any damage in `rounds`."""
@@ -48,16 +52,13 @@ class BlobStore:
             if key.name in self._disk.list_names(Table.BLOB, key.number):
                 self._read_row(key)
 
-    def write_fragments(
-        self, round_number: int, blob_hash: bytes, fragments: Mapping[int, bytes]
-    ) -> None:
-        for index, data in fragments.items():
-            self._disk.write_row(_build_key(round_number, blob_hash, index), data)
+    def write_share(self, round_number: int, blob_hash: bytes, indices: bytes, data: bytes) -> None:
+        self._disk.write_row(Key(Table.BLOB, round_number, blob_hash + indices), data)
         self._disk.request_sync()
 
     def delete_other_blobs(self, round_number: int, kept_hashes: Collection[bytes]) -> None:
         for name in sorted(self._disk.list_names(Table.BLOB, round_number)):
-            if name[:-1] not in kept_hashes:
+            if name[:BLOB_HASH_BYTES] not in kept_hashes:
                 self._disk.delete_row(Key(Table.BLOB, round_number, name))
 
     def _read_row(self, key: Key) -> bytes | None:
@@ -66,7 +67,3 @@ class BlobStore:
         if row is None and key.name not in self._disk.list_names(Table.BLOB, key.number):
             self.damage_count += 1
         return row
-
-
-def _build_key(round_number: int, blob_hash: bytes, index: int) -> Key:
-    return Key(Table.BLOB, round_number, blob_hash + bytes([index]))

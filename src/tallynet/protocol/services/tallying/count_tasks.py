@@ -8,6 +8,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.records.cell_log import Admissions, compute_closed_set_checksum
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
+from tallynet.protocol.services.tallying.rebuild_window import RebuildWindow
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.slice_counter import SliceCounter
 from tallynet.protocol.services.tallying.task_jobs import Job
@@ -26,6 +27,7 @@ class CountTasks:
         counts: HeightCounts,
         reconstruction: FragmentReconstruction,
         requester: InputRequester,
+        window: RebuildWindow,
         on_output: Callable[[Job, Output], None],
     ) -> None:
         self._clock = environment.clock
@@ -37,6 +39,7 @@ class CountTasks:
         self._counts = counts
         self._reconstruction = reconstruction
         self._requester = requester
+        self._window = window
         self._on_output = on_output
         self.counters: dict[Job, SliceCounter] = {}  # of the unfinished jobs
         self._accepted_sets: dict[int, Admissions] = {}  # by cell index: the first closed log
@@ -75,7 +78,7 @@ class CountTasks:
         if self._batch is None and self._store.fetch_closed_set(cell) is None:
             self._requester.refuse_if_inconclusive(job, self._store.get_silent_sources(cell))
             return
-        for voter, vote_id in list(counter.missing_votes):
+        for voter, vote_id in self._window.select_votes(counter.missing_votes, job.task.part):
             silent_sources = self._reconstruction.request_fragment(
                 voter, vote_id, job.task.part, job.unreachable
             )

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.current_keepers import are_receipts_reliable
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.transfer_gate import MAX_BACKLOG_COUNT, RoundPhase
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.records.batch import Sum
 from tallynet.protocol.records.decision import Checkpoint
@@ -19,8 +20,8 @@ from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.stored_sums import BlobStore
 
-# Of final rounds. Each may need a recount, with the memory of a whole tally on one server.
-MAX_ACTIVE_FOLD_COUNT = 2
+# Of older final rounds. Each may need a recount, with the memory of a whole tally on one server.
+MAX_RECOUNT_COUNT = 2
 
 
 class FoldDriver:
@@ -39,25 +40,25 @@ class FoldDriver:
         self._height_states = height_states
         self._blobs = blobs
         self._list_lost_rounds = list_lost_rounds
-        self._deadlines: dict[int, float] = {}  # by final round that is being folded
+        self._deadlines: dict[int, float] = {}  # by older final round that is being folded
         self._timeout_counts: Counter[int] = Counter()  # by final round
+        self._is_started = False  # with the final rounds, at this height
         self._open_height: int | None = None  # the fold of the open round is that of this height
         self._open_expiry = -math.inf
         self._height_time = self._clock.now
         self._start_time: float | None = None  # None until it is needed at this height
         self._unstored_rounds: list[int] = []  # the final ones without a recorded sum
-        self._final_times: dict[int, float] = {}  # since when this process has known each of them
         self._sums: dict[int, Sum] = {}  # by round
         self._recording_time = math.inf
 
     def handle_new_height(self) -> None:
-        self._height_time, self._start_time = self._clock.now, None
+        self._height_time, self._start_time, self._is_started = self._clock.now, None, False
         self._sums, self._recording_time = {}, math.inf
 
     @property
     def has_work(self) -> bool:
         """Whether this peer should check if it is the proposer. Later candidates wait longer."""
-        return self._clock.check_deadline(self._find_start_time())
+        return self._clock.check_deadline(self._find_start_time()) and self._check_start()
 
     @property
     def is_recording_due(self) -> bool:
@@ -98,16 +99,15 @@ class FoldDriver:
                 self._run_fold(self._open_height, is_substitute_allowed=True)
         if self._find_start_time() == math.inf:
             return
-        if not self._clock.check_deadline(self._compute_earliest_time()):
-            return
-        self._select_rounds()
-        for round_number in list(self._deadlines):
-            if self._run_fold(
-                history.get_last_height(round_number), self._is_overdue(round_number)
-            ):
-                del self._deadlines[round_number]
+        for number in self._select_rounds() if self._check_start() else ():
+            if self._run_fold(history.get_last_height(number), self._is_overdue(number)):
                 time = self._clock.now + self._timing.checkpoint_delay_seconds
                 self._recording_time = min(self._recording_time, time)
+
+    def _check_start(self) -> bool:
+        """Even the proposer's poll would compete with the labels of the last decision."""
+        self._is_started = self._is_started or self._blobs.gate.check_gate(RoundPhase.CLOSING)
+        return self._is_started
 
     def _find_start_time(self) -> float:
         if self._start_time is None:
@@ -124,38 +124,41 @@ class FoldDriver:
         if self._index not in (ranked := list(dict.fromkeys(candidates))):
             return math.inf
         self._unstored_rounds = self._history.list_unstored_rounds()
-        self._final_times = {
-            n: self._final_times.get(n, self._height_time) for n in self._unstored_rounds
-        }
         if not self._unstored_rounds:
             return math.inf
-        delay = ranked.index(self._index) * timing.job_timeout_seconds
-        return self._compute_earliest_time() + delay
+        return self._height_time + ranked.index(self._index) * timing.job_timeout_seconds
 
-    def _compute_earliest_time(self) -> float:
-        """Leave the links to the decision's labels, unless no height lasts long enough for that."""
-        timing = self._timing
-        is_starved = (
-            min(self._final_times.values()) + timing.job_timeout_seconds < self._height_time
-        )
-        return self._height_time + (0 if is_starved else timing.warm_up_delay_seconds)
+    def _select_rounds(self) -> list[int]:
+        """Return the rounds to fold. Each writer sends the blobs of the oldest one first.
 
-    def _select_rounds(self) -> None:
-        """Prefer new rounds, whose tallies are in memory. One that takes too long yields its turn.
-
-        Its next turn is twice as long, so a slow fold ends, and a blocked one blocks no other.
+        So the oldest round always has the links. A recent one needs no recount. Another yields
+        its turn if it takes too long, and its next turn is twice as long. So none blocks the rest.
         """
         now, counts = self._clock.now, self._timeout_counts
+        rounds = [number for number in self._unstored_rounds if number not in self._sums]
+        recent = list(filter(self._is_recent, rounds[-2 * MAX_BACKLOG_COUNT :]))
+        lost = self._list_lost_rounds()  # a voter or a backup may yet return with what they lack
+        rounds.sort(key=lambda number: number in lost)
+        older = [number for number in rounds[1:] if number not in recent]
         counts.update(number for number, time in self._deadlines.items() if now >= time)
         active = {number: time for number, time in self._deadlines.items() if now < time}
-        rounds = [number for number in self._unstored_rounds if number not in self._sums]
-        lost = self._list_lost_rounds()  # a voter or a backup may yet return with what they lack
-        rounds.sort(key=lambda n: (n in lost, counts[n], n not in active, -n))
-        self._timeout_counts = Counter({n: counts[n] for n in rounds if counts[n]})
+        older.sort(key=lambda number: (number in lost, counts[number], number not in active))
+        self._timeout_counts = Counter({n: counts[n] for n in older if counts[n]})
         self._deadlines = {
             number: active.get(number, now + self._timing.job_timeout_seconds * 2 ** counts[number])
-            for number in rounds[:MAX_ACTIVE_FOLD_COUNT]
+            for number in older[: MAX_RECOUNT_COUNT - 1]
         }
+        return list(dict.fromkeys([*rounds[:1], *self._deadlines, *recent]))
+
+    def _is_recent(self, round_number: int) -> bool:
+        """Return whether its executors probably still have its tally or its blobs in memory.
+
+        Of the rounds that this peer has learned together, as at its start, at most one is.
+        """
+        time, previous_time = map(self._blobs.gate.get_final_time, (round_number, round_number - 1))
+        return (
+            previous_time < time and self._clock.now < time + 2 * self._timing.job_timeout_seconds
+        )
 
     def _is_overdue(self, round_number: int) -> bool:
         """Return whether the fold should no longer wait for executors that have dropped out.
@@ -167,7 +170,7 @@ class FoldDriver:
             return True
         deadline = min(
             self._height_time + timing.job_timeout_seconds,
-            self._final_times[round_number] + timing.repair_delay_seconds / 2,
+            self._blobs.gate.get_final_time(round_number) + timing.repair_delay_seconds / 2,
         )
         return self._clock.now >= deadline
 
@@ -182,5 +185,6 @@ class FoldDriver:
         return True
 
     def _store_manifest(self, manifest: Manifest) -> bool:
-        """It is small, and a decision before its receipts would void those of every part."""
-        return self._blobs.store_blob(manifest.round_number, encode_value(manifest), is_urgent=True)
+        return self._blobs.store_blob(
+            manifest.round_number, encode_value(manifest), is_manifest=True
+        )

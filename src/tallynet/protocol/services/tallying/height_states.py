@@ -36,6 +36,7 @@ from tallynet.protocol.services.tallying.height_counts import HeightCounts
 from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.stored_sums import BlobStore, PendingTally, StoredSums
+from tallynet.protocol.services.tallying.task_output import compute_root_digest
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.protocol.services.tallying.voter_connections import VoterConnections
@@ -161,10 +162,12 @@ class HeightStates:
         runner = self._get_runner(height, None)
         if runner is None or (output := runner.demand_fold(is_substitute_allowed)) is None:
             return None
-        ledger, digest = plan.ledger, output.digest
+        ledger, radix = plan.ledger, self._environment.identity.settings.gather_radix
+        digest = expected_digest = compute_root_digest(output, radix)
         if isinstance(outcome := self._history.get_decision(height).outcome, Final):
-            ledger, digest = self._history.get_ledger(ledger.round_number), outcome.tally_digest
-        if (output.voter_count, output.digest) != (len(ledger.voters), digest):
+            ledger = self._history.get_ledger(ledger.round_number)
+            expected_digest = outcome.tally_digest
+        if (output.voter_count, digest) != (len(ledger.voters), expected_digest):
             self._environment.outbox.count_mark(Mark.TALLY_DIGEST_MISMATCH)
             return None
         identity = (ledger.round_number, ledger.attempt, count_batches(ledger))

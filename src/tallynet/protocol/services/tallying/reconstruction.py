@@ -8,7 +8,6 @@ loss; see environment/request.py. If any was, it also refuses, and the requester
 """
 
 import itertools
-import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -165,6 +164,8 @@ class FragmentReconstruction:
             self._clock.schedule_check(self._clock.now)
         else:
             self._store.add_fragments(reply.fragments)
+            if self._epoch.height < self._store.current_height:  # see rebuild_window.py
+                self._clock.schedule_check(self._clock.now)
 
     def handle_fragments_reply(self, sender: int, reply: FragmentsReply) -> None:
         for rebuild in list(self._rebuilds.values()):
@@ -263,9 +264,9 @@ class FragmentReconstruction:
         if rebuild.vote is not None:
             return
         spare_count, slice_count = SPARE_FRAGMENT_COUNT, rebuild.cell.slice_count
-        if self._store.custody.is_final:  # no round waits, and few slices mean large fragments
-            spare_count = min(spare_count, math.ceil(slice_count / spare_count))
-        count = spare_count + max(0, slice_count - len(rebuild.fragments))
+        if self._epoch.height < self._store.current_height:  # few slices mean large fragments
+            spare_count = min(spare_count, slice_count // spare_count)
+        count = max(1, spare_count + max(0, slice_count - len(rebuild.fragments)))
         sources, delay = self._iterate_holders(rebuild), self._timing.transfer_timeout_seconds
         for peer in rebuild.search.select_recipients(sources, delay, count):
             heights = (self._store.current_height, self._epoch.height)

@@ -4,8 +4,8 @@ from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.transfer_gate import TransferGate
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records import manifest as manifests
 from tallynet.protocol.records.batch import Sum
 from tallynet.protocol.records.manifest import Manifest, TallyPart, decode_part, encode_part
@@ -22,11 +22,21 @@ MAX_LOADING_PART_COUNT = 8  # for each read: those that are being fetched or dec
 class BlobStore(Protocol):
     """Each call is a poll, which the caller repeats in its checks until it succeeds."""
 
-    def store_blob(self, round_number: int, data: bytes, is_urgent: bool = False) -> bool:
-        """Return whether enough keepers have fsynced it. An urgent one yields to no round."""
+    gate: TransferGate
+
+    @property
+    def window_bytes(self) -> int:
+        """How much a background transfer may have in transit on this peer's link."""
+
+    def store_blob(self, round_number: int, data: bytes, is_manifest: bool = False) -> bool:
+        """Return whether enough keepers have fsynced it."""
 
     def fetch_blob(
-        self, round_number: int, blob_hash: bytes, permission: TallyPermission | None
+        self,
+        round_number: int,
+        blob_hash: bytes,
+        permission: TallyPermission | None,
+        writer: int | None = None,
     ) -> bytes | None: ...
 
     def get_silent_sources(self, round_number: int, blob_hash: bytes) -> PeerSet | None:
@@ -40,12 +50,12 @@ class PendingTally(NamedTuple):
 
 
 def encode_parts(
-    tally: PagedTally, settings: Settings
+    tally: PagedTally, writer: int
 ) -> Steps[tuple[tuple[TallyPart, ...], list[bytes]]]:
-    """Return the parts and their blobs. Every executor gets the same ones."""
+    """Return the parts and their blobs. Every `writer` gets the same blobs."""
     parts, blobs = [], []
     for page in tally.iterate_pages(manifests.MAX_PART_ENTRY_COUNT):
-        part, part_blobs = encode_part(page, settings)
+        part, part_blobs = encode_part(page, writer)
         parts.append(part)
         blobs += part_blobs
         yield CODEC_NANOSECONDS * len(page.classes)
@@ -131,7 +141,7 @@ class StoredSums:
         assert state.manifest is not None
         round_number, voter_count = state.manifest.round_number, state.manifest.voter_count
         fetched = {
-            item: self._blobs.fetch_blob(round_number, item, state.permission)
+            item: self._blobs.fetch_blob(round_number, item, state.permission, part.writer)
             for item in part.blob_hashes
         }
         blobs = []

@@ -26,6 +26,8 @@ from tallynet.tally.steps import Steps
 from tallynet.tally.tally_codec import decode_tally, encode_tally
 from tallynet.tally.vector import DecodeError
 
+DIGEST_BYTES = 32
+
 
 @dataclass(frozen=True)
 class Output:
@@ -37,7 +39,7 @@ class Output:
     closed_set_checksum: int
     tally: PagedTally | None = None
     labels: Labels | None = None
-    digest: bytes = b""
+    digest: bytes = b""  # in a fold, that of each part of the tally stage, concatenated
     parts: tuple[TallyPart, ...] = ()
 
     def select_edge(self, edge: Edge) -> "Output":
@@ -65,17 +67,32 @@ def combine_inputs(
         return replace(first, labels=labels, digest=(yield from tallies[0].compute_digest()))
     parts = [item.labels for item in inputs if item.labels is not None]
     labels = concatenate_labels(parts) if len(parts) == len(inputs) else None
-    digest = hash_digests([item.digest for item in inputs])
+    digests = [item.digest for item in inputs]
+    digest = b"".join(digests) if kind is TaskKind.MANIFEST else hash_digests(digests)
     stored_parts = tuple(part for item in inputs for part in item.parts)
     return replace(first, labels=labels, digest=digest, parts=stored_parts)
 
 
-def encode_blobs(output: Output, settings: Settings) -> Steps[tuple[Output, list[bytes]]]:
+def encode_blobs(inputs: Sequence[Output], writer: int) -> Steps[tuple[Output | None, list[bytes]]]:
     """Run a STORE task. Its output is valid once the blobs are stored."""
-    assert output.tally is not None
-    digest = yield from output.tally.compute_digest()
-    parts, blobs = yield from encode_parts(output.tally, settings)
+    if (output := join_tallies(inputs)) is None or output.tally is None:
+        return None, []
+    digest = b""
+    for tally in (item.tally for item in inputs if item.tally is not None):
+        digest += yield from tally.compute_digest()
+    parts, blobs = yield from encode_parts(output.tally, writer)
     return replace(output, tally=None, digest=digest, parts=parts), blobs
+
+
+def compute_root_digest(fold_output: Output, radix: int) -> bytes:
+    """Return what the GATHER tasks compute from the digests that a fold has concatenated."""
+    data = fold_output.digest
+    digests = [data[start : start + DIGEST_BYTES] for start in range(0, len(data), DIGEST_BYTES)]
+    while True:
+        starts = range(0, len(digests), radix)
+        digests = [hash_digests(digests[start : start + radix]) for start in starts]
+        if len(digests) <= 1:
+            return b"".join(digests)
 
 
 def join_tallies(inputs: Sequence[Output]) -> Output | None:

@@ -41,7 +41,7 @@ class InputRequester:
         """The end of a streamed input is probably in transit, so its sender is probed at first."""
         key = (edge, self._store.current_height)  # a decision can change the candidates
         executor: int | None
-        if job.kind is TaskKind.STORE:  # a complete tally needs a permission to travel
+        if self._is_own_input(job, edge):
             executor = self._index
         elif job.is_substitute_allowed:
             refusers = job.refusals[edge].peers if edge in job.refusals else NO_PEERS
@@ -89,7 +89,7 @@ class InputRequester:
 
     def handle_refusal(self, sender: int, refusal: TaskRefusal) -> None:
         for job in self._table.waiting_jobs.get(refusal.edge, []):
-            if job.kind is TaskKind.STORE:  # it has no other source
+            if self._is_own_input(job, refusal.edge):  # it has no other source
                 self._send_refusals(job)
             else:
                 job.refusals.setdefault(refusal.edge, Refusals(self._environment)).add_peer(sender)
@@ -113,6 +113,10 @@ class InputRequester:
                 heights = (self._store.current_height, self._epoch.height)
                 refusal = TaskRefusal(*heights, edge, self._plan.batch_checksum)
                 self._outbox.send_message(peer, refusal)
+
+    def _is_own_input(self, job: Job, edge: Edge) -> bool:
+        """A STORE task runs where its first input is, which then does not travel."""
+        return job.kind is TaskKind.STORE and edge == next(iter(job.inputs))
 
     def _handle_exhausted_executors(self, job: Job, edge: Edge, refusers: PeerSet) -> None:
         """A refusal is not passed on: each task above would try all of its executors in turn."""

@@ -14,6 +14,7 @@ from random import Random
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.tally_plan import TallyPlan
+from tallynet.protocol.chain.transfer_gate import RoundPhase
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
@@ -30,6 +31,7 @@ from tallynet.protocol.services.tallying.count_streams import CountStreams
 from tallynet.protocol.services.tallying.count_tasks import CountTasks
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
 from tallynet.protocol.services.tallying.ledger_sums import LedgerSource
+from tallynet.protocol.services.tallying.rebuild_window import RebuildWindow
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.stored_sums import BlobStore, PendingTally
 from tallynet.protocol.services.tallying.tally_pages import PageBuffer
@@ -93,7 +95,12 @@ class TaskRunner:
 
     @property
     def is_finished(self) -> bool:
-        """Whether each task has sent its whole output, and each read has been returned."""
+        """Whether each task has sent its whole output, and each read has been returned.
+
+        The blobs of a STORE task must be confirmed at each height until a decision records them.
+        """
+        if any(job.blobs for job in self._jobs.values()) and self._plan.needs_fold:
+            return False
         return not self._work.pending and all(
             job.is_returned if job.task is None else job.output is not None and not job.transfers
             for job in self._jobs.values()
@@ -272,6 +279,7 @@ class TaskRunner:
             self._counts,
             self._reconstruction,
             self._requester,
+            RebuildWindow(environment, store, self._blobs),
             self._finish_job,
         )
         self.streams = CountStreams(
@@ -315,6 +323,9 @@ class TaskRunner:
         if job.output is not None or not self._clock.check_deadline(job.demand_start):
             return
         self._clock.schedule_tick()
+        is_background = job.kind is TaskKind.STORE and self._plan.is_final and not job.is_started
+        if is_background and not self._blobs.gate.check_gate(RoundPhase.CLOSING):
+            return
         job.silent_sources = None
         if job in self._count_tasks.counters:
             assert job.task is not None
@@ -378,7 +389,7 @@ class TaskRunner:
     def _run_task(self, job: Job, inputs: dict[Edge, Output]) -> Steps[None]:
         outputs, ledger_tally, job.ledger_tally = list(inputs.values()), job.ledger_tally, None
         if job.kind is TaskKind.STORE:
-            job.unstored_output, job.blobs = yield from encode_blobs(outputs[0], self._settings)
+            job.unstored_output, job.blobs = yield from encode_blobs(outputs, self._index)
             job.unstored_blobs = job.blobs
             self._store_blobs(job)
             return

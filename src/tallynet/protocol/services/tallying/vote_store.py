@@ -78,6 +78,10 @@ class VoteStore:
         return self._history.height
 
     @property
+    def is_round_open(self) -> bool:
+        return self.epoch.round_number > self._history.last_final_round
+
+    @property
     def is_fetching(self) -> bool:
         return bool(self._fetches)
 
