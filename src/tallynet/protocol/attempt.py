@@ -235,6 +235,7 @@ class Attempt:
         self.decision_path = DecisionPath(
             services,
             cell,
+            self.fleet_acceptor,
             self.relay,
             height_state.runner,
             self._disperser,
@@ -377,7 +378,7 @@ class Attempt:
             self._requester.send_request()
         self._disperser.check_timeouts()
         self.holder.check_timeouts()
-        self.decision_path.probe_successors()
+        self.decision_path.check_timeouts()
         self.elections.check_timeouts()
         self.cell_leader.check_timeouts()
         self._report_forwarder.check_timeouts()

@@ -99,6 +99,7 @@ class AttemptSequence:
         is_next = message.height == self._history.height + 1
         if is_next and self.deciding_attempt is not None and self.postponed is None:
             self._chosen_hash = message.decision_hash
+            self.deciding_attempt.decision_path.handle_decided(message)
 
     def read_chosen_labels(self, round_number: int) -> Labels | None:
         """Note that the client waits for these labels. Return them during a postponed step."""

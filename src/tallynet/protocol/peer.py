@@ -76,7 +76,6 @@ from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.protocol.services.blobs.service import BlobService
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
-from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 from tallynet.protocol.services.tallying.height_states import HeightStates
@@ -588,8 +587,8 @@ class Peer:
         """Return how long to wait for the relay tree, which normally brings the next decision."""
         if not self.is_ready or message.height > self._history.height + 1:
             return 0
-        if isinstance(message, Decided):
-            return compute_chunk_wait(self._detector.hedge_timeout_seconds, message.tail_count)
+        if isinstance(message, Decided):  # a transfer in progress postpones the fetch
+            return 0
         return self._detector.hedge_timeout_seconds
 
     def _get_history_source(self) -> int | None:

@@ -1,14 +1,26 @@
-"""The way of the result from this peer onward: probed after the close, and used for `Decided`."""
+"""The way of the result from this peer onward: probed after the close, and used for `Decided`.
 
+Up to four peers tell each other one of a decision: its parent and its standby parent in the relay
+tree, its delegate, and its cell's leader if it is a holder. See journal/decisions/relay-tree.md.
+"""
+
+import itertools
+
+from msgspec.structs import replace
+
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.coordination.peer_services import PeerServices
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import (
     Decided,
 )
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.relay_tree import ROOT_NODE
+from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.services.dispersal.disperser import Disperser
-from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
+from tallynet.protocol.services.routing.chunked_request import CHEAP_CHUNK_COUNT, compute_chunk_wait
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
 
@@ -18,6 +30,7 @@ class DecisionPath:
         self,
         services: PeerServices,
         cell: Cell,
+        acceptor: FleetAcceptor,
         relay: Relay,
         runner: TaskRunner,
         disperser: Disperser,
@@ -28,30 +41,50 @@ class DecisionPath:
         self._outbox = services.environment.outbox
         self._index = services.environment.identity.index
         self._is_intermittent = services.environment.identity.certificate.is_intermittent
+        self._timing = services.environment.identity.timing
+        self._incumbents = services.environment.incumbents
         self._epoch = services.history.epoch
         self._detector = services.detector
         self._cell = cell
+        self._acceptor = acceptor
         self._relay = relay
         self._runner = runner
         self._disperser = disperser
         self._holder = holder
         self._cell_leader = cell_leader
         self._decided: Decided | None = None
+        self._silent_nodes = NO_PEERS
+        self._ping_count = 0  # since the decision is overdue
+
+    def handle_decided(self, message: Decided) -> None:
+        self._silent_nodes |= message.silent_nodes
+        if message.entry and self._acceptor.find_proposal(message.decision_hash) is None:
+            self._acceptor.verify_entry(message.entry)
 
     def announce_decision(self, decision_hash: bytes) -> None:
-        """Both relay parents may be lost, so delegates and leaders tell those that wait."""
+        """A delegate also sends the proposal to those of its voters whose parent is silent.
+
+        The children of a lost relay have different delegates, so none of these sends many copies.
+        """
         if self._decided is not None:
             return
-        self._decided = Decided(self._epoch.height + 1, decision_hash, self._relay.tail_count)
+        self._decided = Decided(self._epoch.height + 1, decision_hash)
         self._relay.end_broadcasts()
         if self._is_intermittent:
             return
+        self._silent_nodes |= self._relay.find_silent_nodes()
+        for_servers = replace(self._decided, silent_nodes=self._silent_nodes)
         peers = [*self._relay.list_downstream_peers(), *self._disperser.voters]
         if self._cell_leader.is_leading:
             peers += [*self._cell.holders, *self._cell_leader.list_waiting_voters()]
+        orphans, servers = self._list_orphans(), self._epoch.registry.servers
         for peer in dict.fromkeys(peers):
-            if peer != self._index:
-                self.send_decided(peer)
+            if peer != self._index and peer not in orphans:
+                self._outbox.send_message(peer, for_servers if peer in servers else self._decided)
+        for peer in orphans:
+            entry = self._acceptor.find_entry(decision_hash)
+            self._outbox.send_message(peer, replace(for_servers, entry=entry))
+            self._outbox.count_mark(Mark.PROPOSAL_PUSHED)
 
     def send_decided(self, peer: int) -> None:
         assert self._decided is not None
@@ -69,7 +102,43 @@ class DecisionPath:
             self._clock.schedule_check(self._clock.now + max(remaining_seconds, timeout / 4))
         return remaining_seconds > 0
 
-    def probe_successors(self) -> None:
+    def check_timeouts(self) -> None:
+        self._probe_successors()
+        self._check_overdue_decision()
+
+    def _list_orphans(self) -> list[int]:
+        """A large proposal may still be on its way to them, and is too costly to send twice."""
+        if not self._silent_nodes or self._relay.tail_count > CHEAP_CHUNK_COUNT:
+            return []
+        layout = self._epoch.layout
+        return [
+            voter
+            for voter in self._disperser.voters
+            if voter != self._index
+            and voter in self._epoch.registry.acceptors
+            and (node := layout.get_node(voter)) is not None
+            and (parent := layout.tree.get_parent_node(node)) != ROOT_NODE
+            and parent in self._silent_nodes
+            and layout.ranked[parent] != self._index
+        ]
+
+    def _check_overdue_decision(self) -> None:
+        """All who tell this peer may be lost. Ping others, until a heartbeat would notice that."""
+        delay = self._timing.retry_delay_seconds * (2**self._ping_count - 1)
+        if delay >= self._timing.heartbeat_interval_seconds:
+            return
+        if self._clock.check_deadline(self._relay.get_idle_deadline() + delay):
+            layout = self._epoch.layout
+            leader = next(self._incumbents.iterate_leaders(self._cell, self._epoch.height))
+            peers = itertools.chain([leader], layout.iterate_sources(self._index, self._clock.now))
+            others = (peer for peer in peers if peer != self._index)
+            for peer in itertools.islice(others, self._ping_count, self._ping_count + 1):
+                self._detector.send_ping(peer)
+            self._ping_count += 1
+            self._outbox.count_mark(Mark.DECISION_OVERDUE)
+            self._clock.schedule_tick()
+
+    def _probe_successors(self) -> None:
         """Find the silent peers on the way of the tally and the labels before those are sent."""
         closing_time = self._holder.closing_time
         is_recent = self._clock.now < closing_time + 2 * self._detector.hedge_timeout_seconds

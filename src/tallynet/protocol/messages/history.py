@@ -24,7 +24,8 @@ class Decided(Message, tag=2):
     """The decision of `height - 1` has this hash."""
 
     decision_hash: bytes
-    tail_count: Natural = 0  # the number of `RelayChunk`s of its proposal, if the sender got them
+    silent_nodes: PeerSet = NO_PEERS  # of the relay tree: their children may lack the proposal
+    entry: bytes = b""  # the proposal, for such a child
 
 
 class HistoryRequest(Message, tag=3):

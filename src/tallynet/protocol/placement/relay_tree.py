@@ -14,6 +14,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 ROOT_NODE = -1  # whoever broadcasts acts as this node
@@ -89,6 +90,12 @@ class RelayTree:
             if self.get_standby_node(other) == node:
                 children += self.get_child_nodes(other)
         return children
+
+    def find_silent_nodes(self, has_responded: NDArray[np.bool_]) -> PeerSet:
+        """Return the nodes that have children, none of which `has_responded`."""
+        is_silent = np.diff(self._child_offsets) > 0
+        is_silent[self._parents[has_responded] + 1] = False
+        return PeerSet.from_mask(is_silent[1:])
 
     def _list_subtree(self, node: int) -> NDArray[np.int32]:
         """Return `node` and the nodes below it, level by level."""

@@ -145,6 +145,10 @@ class FleetAcceptor(DurableAcceptor):
     def get_proposal_hash(self) -> bytes:
         return b"" if self._verified is None else self._verified.proposal.decision.compute_hash()
 
+    def find_entry(self, decision_hash: bytes) -> bytes:
+        """Return the encoded proposal with this hash, or no bytes if this peer has not seen it."""
+        return self._verified.entry if self.find_proposal(decision_hash) and self._verified else b""
+
     def find_proposal(self, decision_hash: bytes) -> tuple[Proposal, Labels | None] | None:
         """Return the proposal with this hash and its labels, if this peer has seen it."""
         if self._verified is None and self.state.log.entries:

@@ -20,6 +20,7 @@ from tallynet.protocol.messages.relay import (
     RelayReply,
     RelayRequest,
 )
+from tallynet.protocol.placement.placement import LOW_BANDWIDTH_KBPS
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.handover import HandoverEvidence
@@ -113,6 +114,24 @@ class Relay:
         for node in nodes if own_node is None else (*nodes, own_node):
             self._servers.probe_children(node, start_time)
 
+    def find_silent_nodes(self) -> PeerSet:
+        """Return the inner nodes of which no child has accepted this peer's own proposal."""
+        root = self._broadcasts.get(ROOT_NODE)
+        if root is None or not root.is_accept:
+            return NO_PEERS
+        is_responder = root.reply.responders.members.build_mask(self._layout.placement.index_limit)
+        return self._layout.tree.find_silent_nodes(is_responder[self._layout.ranked])
+
+    def get_idle_deadline(self) -> float:
+        """Return when the decision is overdue, if the start of a proposal has arrived."""
+        times = (
+            max(item.start_time, item.transfer_time) + self._detector.delays.get_delay(item.source)
+            for item in self._broadcasts.values()
+            if item.is_accept and item.node != ROOT_NODE
+        )
+        seconds = self._timing.retry_delay_seconds
+        return max(times, default=math.inf) + seconds + compute_chunk_wait(seconds, self.tail_count)
+
     def end_broadcasts(self) -> None:
         """The height is decided, or another attempt continues it with another acceptor."""
         for broadcast in self._broadcasts.values():
@@ -147,9 +166,6 @@ class Relay:
         is_accept, current = isinstance(request, Accept), self._broadcasts.get(node)
         position = (request.ballot, is_accept, message.poll_number)
         if current is None or position > current.position:
-            if current is not None and self._should_defer(current, sender):
-                self._outbox.count_mark(Mark.BALLOT_DEFERRED)
-                return  # another ballot would waste the transfer; the sender repeats its request
             chunks = ChunkedRequest(request, message.tail_count, message.entry_hash)
             self._start_node(
                 node,
@@ -160,6 +176,8 @@ class Relay:
                 send_reply,
             )
             self._broadcasts[node].source = sender
+            if is_accept:  # for `get_idle_deadline`
+                self._clock.schedule_check(self._clock.now + self._timing.retry_delay_seconds)
         elif position == current.position:
             current.send_reply = send_reply
             current.expiry = self._clock.now + self._timing.demand_lease_seconds
@@ -258,15 +276,6 @@ class Relay:
             for child, server in broadcast.servers.items():
                 if server == peer:
                     broadcast.retries.postpone_send(child)
-
-    def _should_defer(self, broadcast: Broadcast, sender: int) -> bool:
-        """Return whether `broadcast` is a transfer in progress from another peer than `sender`."""
-        return (
-            self._clock.now < broadcast.transfer_time + self._timing.transfer_timeout_seconds
-            and bool(broadcast.pending_nodes)
-            and broadcast.source != sender
-            and broadcast.source not in self._detector.suspected
-        )
 
     def _start_node(
         self,
@@ -376,9 +385,14 @@ class Relay:
         for index, data in enumerate(broadcast.chunks.tail[start:], start):
             chunk = RelayChunk(self._height, child, broadcast.ballot, index, data)
             self._outbox.send_message(server, chunk)
-        has_subtree = broadcast.is_accept and self._layout.tree.get_child_nodes(child)
-        if has_subtree and broadcast.chunks.is_complete:
+        if broadcast.is_accept and broadcast.chunks.is_complete and self._is_loss_costly(child):
             self._outbox.send_trailer(server)
+
+    def _is_loss_costly(self, node: int) -> bool:
+        """Other leaves fetch a proposal whose last packet is lost before the slowest one has it."""
+        owner = self._layout.ranked[node]
+        is_slow = self._layout.placement.get_rate(owner) < LOW_BANDWIDTH_KBPS
+        return is_slow or bool(self._layout.tree.get_child_nodes(node))
 
     def _merge_reply(
         self, broadcast: Broadcast, node: int, reply: Reply, is_complete: bool
