@@ -21,11 +21,23 @@ the mistake: the API promises that a 409 has no effect. The directed test still 
 | Recover only votes that some log names | It drops acknowledged votes that can be rebuilt. |
 | **Upload only after `SlotFree`, as before** | One round trip, and only for a process that started during the round. |
 
-## What remains
+## Two vectors that were pending together
 
-Two vectors can both be uploaded, each while neither is admitted, with a lost disk between them. If every holder that logged the admitted one is then lost,
-the other can be recovered, although a later request for it got 409. Its first request got 202. The simulator exempts only a vector that was first
-submitted before its voter had any acknowledgement.
+Two vectors X and Y can both be uploaded, each while neither is admitted, with a lost disk between them. If X is admitted, and every holder that logged it is then lost, Y can be recovered.
+The manual said that Y's first request got 202. That was wrong for a request that waits: it got 409 as soon as X was admitted, after its upload. So a request with a 409 could have an effect.
+
+The process that has uploaded a vector now answers 202 for it until the round is decided. `test_uploaded_vector_is_not_refused_before_its_round_is_final` fails without that.
+
+What remains is a 409 from a *later* process, for a vector that an earlier request, which got 202 or no answer, gets counted. No design closes that for free. The survivors have Y's fragments and no log, and the
+same disks result if Y was acknowledged and the holders of its log entry were lost. The later process, without its disk, cannot tell Y from a vector that was never uploaded. So one of three must go:
+
+| give up | cost |
+| --- | --- |
+| The recovery of votes that no reachable log names | Acknowledged votes that can be rebuilt are dropped. With scarce holders, the margin depends on them. |
+| The prompt 409 of a peer that has lost its disk | Every restarted learner with another vector waits for a whole round. |
+| Uploads after a lost disk, while holders that could rebuild a vote are silent | That voter cannot vote during a partition, even if the quorum needs it. |
+
+Each harms a commoner case than it fixes, and the remaining 409 is true to the API: that request had no effect. The simulator exempts only a vector that was first submitted before its voter had any acknowledgement.
 
 ## Test
 
@@ -33,5 +45,6 @@ submitted before its voter had any acknowledgement.
 
 ## A second order of events
 
-Found by reading, and not reproduced: a voter saves a second vector after an abort, a checkpoint recovers the first, and the second gets 409. Another abort
+Found by reading: a voter saves a second vector after an abort, a checkpoint recovers the first, and the second gets 409. Another abort
 then releases the first, and the voter submits the saved one by itself. A listed voter now answers 202 for the vector that it has saved, until the round is final.
+`test_saved_vector_is_not_refused_while_an_abort_can_release_the_listed_one` forces that order, with and without a restart, and fails without the rule.

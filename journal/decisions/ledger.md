@@ -35,7 +35,7 @@ carry-over moved 1.9 votes a second, so one new phone cost about three hours (ca
 - **The proposer polls first, and closes the cells afterwards.** A poll with a silent peer lasts 4 s or more, and votes wait from the close until the
   decision. So the checkpoint uses the last complete poll, and no new one starts for 2 s.
 - **A cell drains for 1 s at most.** Waiting for every upload never ends in a steady stream, and one slow upload would hold the closed cells of
-  all other voters. The cost: a longer upload starts again, so it is delayed by the time that it had taken.
+  all other voters. A longer upload at first started again; it now [goes on](bounded-work.md).
 - **A successor must know why a cell is closed.** Otherwise it would finalize without the voters that the checkpoint turned away. Reports carry
   a flag. A flag in the log's last entry would also survive the restart of proposer and leaders together; it is not needed, since a cell that stays
   closed for 6 s in a round without enough votes causes a checkpoint anyway. This replaced the rule that an early close ends the wait for the target.
@@ -81,8 +81,5 @@ The deleted tunnels have a [cost](split-servers.md).
 
 ## Not done
 
-- The open round's own repair (`log_confirmations`, `log_recovery`, `missed_votes`) remains, although an early fold could replace it.
-- A holder's work for each log entry grows with that log. Only the checkpoint at 2,000 votes a cell bounds it.
-- A tally timeout releases every unsummed batch, so the next poll's inventory has no bound of its own.
 - A proposer with partial links that cannot store the manifest of a recovered round is not replaced.
 - Recovery is tested with tens of votes. A lost cell of 20,000 votes has not been measured.

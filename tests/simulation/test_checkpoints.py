@@ -5,7 +5,7 @@ import pytest
 from tallynet.consensus.messages import Accept
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import VoteState
-from tallynet.protocol.messages.dispersal import Admission, StoreFragments
+from tallynet.protocol.messages.dispersal import Admission, StoreFragments, Upload
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.records.decision import Checkpoint
 from tallynet.simulation.margins import check_margins, wait_for_shares
@@ -14,6 +14,7 @@ from tests.simulation.support import (
     PROMPT_CHANGES,
     TIMEOUT_SECONDS,
     admit_votes,
+    count_sent_messages,
     get_status,
     join_peers,
     list_abort_reasons,
@@ -25,6 +26,7 @@ from tests.simulation.support import (
     start_network,
     start_peers,
     submit_votes,
+    synchronize_unix_clocks,
     wait_for_answer,
 )
 
@@ -33,6 +35,12 @@ def remove_peer(simulation, peer):
     simulation.request_removal(simulation.nodes[0].process, [peer])
     simulation.wait_until(lambda: peer not in simulation.registered, TIMEOUT_SECONDS, "the removal")
     simulation.stop_peers([peer])
+
+
+def begin_checkpoint(simulation):
+    process = simulation.nodes[get_status(simulation, 0).proposer].process
+    process.peer._sequence.attempt._proposer.supervisor.begin_checkpoint()
+    process.request_flush()
 
 
 def replace_disk(simulation, peer):
@@ -187,3 +195,40 @@ def test_full_cells_cause_checkpoints_whose_batches_are_folded(monkeypatch):
     assert len(simulation.chain.epoch.ledger.summed_voters) >= 10
     assert simulation.chain.epoch.placement_height == placement_height
     assert len(run_round(simulation, [*servers, *phones[24:]]).counted) == 47
+
+
+@pytest.mark.parametrize("uplink_kbps", [32, 64])
+def test_slow_upload_outlasts_a_checkpoint(uplink_kbps):
+    """Without a checkpoint, the upload takes 3 or 6 s."""
+
+    def measure_admission(has_checkpoint):
+        members = [build_member(i) for i in range(7)]
+        members += [build_member(i, uplink_kbps, accepts_inbound=False) for i in (7, 8)]
+        simulation = start_network(members, PROMPT_CHANGES, probe_count=12_000, class_count=32_000)
+        simulation.network.transports[7].link.uplink_seconds_per_byte = 8 / 1000 / uplink_kbps
+        admit_votes(simulation, [0])
+        if has_checkpoint:
+            simulation.scheduler.call_later(1.5, lambda: begin_checkpoint(simulation))
+        counts, start_time = count_sent_messages(simulation), simulation.scheduler.now
+        admit_votes(simulation, [7])
+        assert len(list_checkpoints(simulation)) == has_checkpoint
+        return simulation.scheduler.now - start_time, counts[Upload]
+
+    (usual_seconds, _), (seconds, upload_count) = map(measure_admission, (False, True))
+    assert upload_count == 1
+    assert usual_seconds > 2.5 and seconds < usual_seconds + 2
+
+
+def test_quorum_time_of_the_record_precedes_a_checkpoint(monkeypatch):
+    simulation = start_network(10, PROMPT_CHANGES, straggler_timeout_seconds=30)
+    synchronize_unix_clocks(simulation, monkeypatch)
+    admit_votes(simulation, range(7))
+    quorum_time = simulation.scheduler.now
+    simulation.scheduler.advance_time(10)
+    begin_checkpoint(simulation)
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    simulation.wait_for_catch_up([0], TIMEOUT_SECONDS)
+
+    assert len(list_checkpoints(simulation)) == 1
+    record = simulation.nodes[0].process.peer.requests.get_record(1)
+    assert record.quorum_time == pytest.approx(quorum_time, abs=2)

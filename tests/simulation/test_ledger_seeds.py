@@ -38,7 +38,9 @@ MISTAKES = {
         "omits the vote",
         [
             Patch(
-                InventoryReporter.get_inventory, "[0] != epoch.height:", "[0] < epoch.round_height:"
+                InventoryReporter.build_window,
+                "[0] != epoch.height or",
+                "[0] < epoch.round_height or",
             )
         ],
     ),

@@ -3,15 +3,18 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.interface import VoteState
+from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.messages.cell_log import CellClosed, CellRequest
-from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.dispersal import AdmitRequest, Receipts, StoreFragments
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.reference import hash_integers
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     PROMPT_CHANGES,
     TIMEOUT_SECONDS,
@@ -22,6 +25,7 @@ from tests.simulation.support import (
     deliver_message,
     get_status,
     list_abort_reasons,
+    list_recovered_voters,
     poll_vote,
     remove_lost_servers,
     request_checkpoint,
@@ -167,6 +171,72 @@ def test_voter_that_lost_its_disk_cannot_replace_its_vector_after_an_abort():
     simulation.network.lost_types = set()
 
     assert run_round(simulation, servers).counted[voter] == get_id(FIRST)
+
+
+def start_with_outbound_only_voter():
+    members = [build_member(index, accepts_inbound=index < 7) for index in range(8)]
+    return start_network(members, PROMPT_CHANGES, straggler_timeout_seconds=2.0), range(7), 7
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_saved_vector_is_not_refused_while_an_abort_can_release_the_listed_one(
+    is_restarted, monkeypatch
+):
+    """vote-280, second order."""
+    simulation, servers, voter = start_with_outbound_only_voter()
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    height = simulation.chain.epoch.height
+    simulation.wipe_peer(voter)
+    with monkeypatch.context() as patch:  # the recovery is late
+        patch.setattr(ReleasedVotes, "find_recoverable_voters", lambda *_: PeerSet())
+        abort_attempt(simulation, 0)
+        start_peers(simulation, [voter])
+        simulation.network.lost_types = {AdmitRequest, StoreBlob}
+        assert poll_vote(simulation, voter, SECOND) is VoteState.PENDING
+        simulation.scheduler.advance_time(1)
+    request_checkpoint(simulation)
+    assert list_recovered_voters(simulation) == [voter]
+    if is_restarted:
+        simulation.stop_peers([voter])
+    start_peers(simulation, [voter])
+    for _ in range(10):
+        simulation.scheduler.advance_time(0.5)
+        assert poll_vote(simulation, voter, SECOND) is VoteState.PENDING
+
+    monkeypatch.setattr(ReleasedVotes, "find_recoverable_voters", lambda *_: PeerSet())
+    simulation.network.lost_types = {StoreBlob}
+    simulation.request_abort(0, batch_cell=(height, 0))
+    simulation.wait_until(lambda: simulation.chain.epoch.attempt == 3, TIMEOUT_SECONDS, "the abort")
+    simulation.network.lost_types = set()
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ACKNOWLEDGED
+    assert run_round(simulation, servers).counted[voter] == get_id(SECOND)
+
+
+def test_uploaded_vector_is_not_refused_before_its_round_is_final():
+    """vote-280: holders have it, so a recovery could count it although another is admitted."""
+    simulation, servers, voter = start_with_outbound_only_voter()
+    status = get_status(simulation, 0)
+    simulation.network.lost_types = {Receipts}
+    poll_vote(simulation, voter, FIRST)
+    simulation.scheduler.advance_time(1)
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+    poll_vote(simulation, voter, SECOND)
+    simulation.scheduler.advance_time(1)
+    assert len(simulation.ledger.heights[status.height].vote_ids[voter]) == 2
+    simulation.network.lost_types = {AdmitRequest}
+    delayed_request = AdmitRequest(status.height, get_id(FIRST))
+    deliver_message(simulation, voter, status.cell_leader, delayed_request)
+    simulation.wait_until(
+        lambda: get_status(simulation, voter).vote == "admitted", TIMEOUT_SECONDS, "the admission"
+    )
+    simulation.network.lost_types = set()
+    simulation.scheduler.advance_time(1)
+    assert poll_vote(simulation, voter, SECOND) is VoteState.PENDING
+
+    assert run_round(simulation, servers).counted[voter] == get_id(FIRST)
+    simulation.wait_for_catch_up([voter], TIMEOUT_SECONDS)
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
 
 
 def test_counting_holder_that_reaches_only_the_proposer_causes_no_abort():

@@ -74,6 +74,7 @@ class Prepare(Struct, frozen=True, array_like=True, tag=0):
     known_log: LogId
     # Of the processes that this poll confirms. The acceptors pass them on to any later proposer.
     confirmed: Incarnations = ()
+    inventory_start: PeerIndex = 0  # the first voter of the inventories that this poll collects
 
 
 class Accept(Struct, frozen=True, array_like=True, tag=1):

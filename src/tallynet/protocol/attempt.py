@@ -137,7 +137,7 @@ class Attempt:
         late_delegates = LateDelegates(
             environment, detector, disk, history, services.labels, cell, height_state.codec, bases
         )
-        uploader = Uploader(
+        self.uploader = uploader = Uploader(
             environment,
             detector,
             epoch,
@@ -395,5 +395,5 @@ class Attempt:
     def _is_proposal_timely(self) -> bool:
         return self.decision_path.is_proposal_timely()
 
-    def _build_evidence(self) -> HandoverEvidence:
-        return self._handover.build_evidence()
+    def _build_evidence(self, inventory_start: int) -> HandoverEvidence:
+        return self._handover.build_evidence(inventory_start)

@@ -185,7 +185,13 @@ class AttemptSequence:
         self._heartbeats.handle_new_height()
         self._leases.handle_new_height()
         self._repair.handle_decisions()
-        self.attempt = self._start_attempt(delivery_seconds)
+        self.attempt = attempt = self._start_attempt(delivery_seconds)
+        if (
+            ended
+            and attempt
+            and attempt.epoch.attempt_height <= ended.epoch.height == history.height - 1
+        ):
+            attempt.uploader.continue_upload(ended.uploader)
         batch = None if ended is None else build_own_batch(ended.epoch.ledger, decisions[0])
         if ended is not None and batch is not None and ended.holder.lacks_closed_set:
             ended.holder.recover_closed_set(batch, self._height_states.get_store(batch.height))

@@ -11,10 +11,11 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.base import Message, TallyMessage
-from tallynet.protocol.messages.dispersal import AdmitRequest
+from tallynet.protocol.messages.dispersal import AdmitRequest, Upload
 from tallynet.protocol.messages.history import FreshnessRequest
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.dispersal.running_uploads import RunningUploads
 
 # Messages of the next height can overtake the decision that opens it. This many are kept.
 MAX_EARLY_MESSAGE_COUNT = 512
@@ -45,13 +46,18 @@ class Dispatcher:
         self._handlers = handlers
         self._handle_tally_message = handle_tally_message
         self._get_attempt_handlers = get_attempt_handlers
+        self._uploads = RunningUploads(self._index, history)
         self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
 
     def dispatch_message(self, sender: int, message: Message) -> None:
+        if type(message) is Upload:
+            message = self._uploads.renew_upload(sender, message) or message
         if (handler := self._select_handler(sender, message)) is None:
             return
         if sender == self._index or self._authorizer.is_authorized(sender, message):
             handler(sender, message)
+            if type(message) is Upload:
+                self._uploads.record_upload(sender, message)
         elif not (isinstance(message, TallyMessage) and message.height < self._history.height):
             # No error: a correct peer can be late in learning that its role has ended. One that
             # lacks a decision can also ask for a fold that has ended, which is not even counted.
@@ -66,6 +72,8 @@ class Dispatcher:
         """Call this after the height has changed."""
         early_messages = list(self._early)
         self._early.clear()
+        for voter, upload in self._uploads.take_uploads():
+            self.dispatch_stored_message(voter, upload)
         for sender, message in early_messages:
             if self._conflicts.check_message(sender, message):
                 self.dispatch_stored_message(sender, message)

@@ -29,6 +29,7 @@ class Table(enum.IntEnum):
     DUPLICATE_INDICES = 11  # index 0: the indices for which this peer has refused a second key
     CONFIRMATIONS = 12  # index 0: the hash of the last `Final` decision, and its confirmations
     FETCHED_DECISION = 13  # by height: one that a catch-up has fetched, and not applied yet
+    FRAGMENT_INDEX = 16  # by height: the keys and sizes in the `FRAGMENT` row of the same name
     BLOB = 20  # by round: a fragment, named by the blob's hash and one byte for its index
     CERTIFICATE = 30  # by round: the signatures of its final result, for phones
     EVIDENCE = 31  # index 0: the result certificates that phones have shown, and the chain lacks

@@ -51,6 +51,6 @@ class LabellessAttempt(Attempt):
         if self._needs_confirmations:
             self._confirmations.check_timeouts(True)
 
-    def _build_evidence(self) -> HandoverEvidence:
+    def _build_evidence(self, inventory_start: int) -> HandoverEvidence:
         own = PeerSet.from_indices([self._services.environment.identity.index])
-        return super()._build_evidence() | HandoverEvidence(lacking_reference=own)
+        return super()._build_evidence(inventory_start) | HandoverEvidence(lacking_reference=own)

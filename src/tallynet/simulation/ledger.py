@@ -1,10 +1,12 @@
 """What the peers have ever fsynced, whether or not it is still on their disks."""
 
 from collections import defaultdict
+from typing import Any
 
 from tallynet.consensus.acceptor import AcceptorState
 from tallynet.consensus.messages import NO_BALLOT, Ballot, Log
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Table, WriteBatch
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.records.cell_log import (
@@ -15,7 +17,7 @@ from tallynet.protocol.records.cell_log import (
 )
 from tallynet.protocol.records.decision import decode_proposal
 from tallynet.protocol.records.serialization import decode_value
-from tallynet.protocol.replication.acceptors import CELL_LOG
+from tallynet.protocol.replication.acceptors import CELL_LOG, FLEET_LOG, read_acceptor_state
 from tallynet.protocol.services.membership.removal_policy import collect_indices
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.node import Hooks, Process
@@ -54,8 +56,11 @@ class Ledger:
 
     def _record_batch(self, process: Process, batch: WriteBatch) -> None:
         for (table, height, name), row in batch.rows.items():
-            if table is Table.ACCEPTOR:
-                self._record_acceptor(process.index, height, name, decode_value(row, AcceptorState))
+            if table is Table.ACCEPTOR and name in (CELL_LOG, FLEET_LOG):
+                state = decode_value(row, AcceptorState)
+                if any(decode_value(row, list[Any])[2:]):  # the row has only the end of the log
+                    state = read_acceptor_state(Disk(process.node.storage), height, name)
+                self._record_acceptor(process.index, height, name, state)
             elif table is Table.FRAGMENT:
                 ledger = self.heights[height]
                 for voter, vote_id, fragment_index, data in decode_value(row, list[Fragment]):

@@ -9,6 +9,7 @@ from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision
 HEIGHT_TABLES = (
     Table.ACCEPTOR,
     Table.FRAGMENT,
+    Table.FRAGMENT_INDEX,
     Table.CLOSED_SET,
     Table.ADMISSION,
     Table.VOTE_IDS,

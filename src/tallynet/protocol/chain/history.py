@@ -246,7 +246,7 @@ class History:
         disk, first_round = self._disk, self.first_retained_round
         disk.truncate_table(Table.VOTE, first_round)
         disk.truncate_table(Table.BLOB, first_round)
-        for table in (Table.FRAGMENT, Table.CLOSED_SET):
+        for table in (Table.FRAGMENT, Table.FRAGMENT_INDEX, Table.CLOSED_SET):
             disk.truncate_table(table, self.list_heights(first_round).start)
         # The logs of aborted attempts are kept to tell which of two vectors to recover.
         disk.truncate_table(Table.ACCEPTOR, self.list_heights(self.epoch.round_number).start)

@@ -17,8 +17,9 @@ def erase_unneeded_votes(disk: Disk, history: History, rounds: Iterable[int]) ->
     for number in rounds:
         for height in history.list_heights(number):
             if not history.needs_votes(number, height):
-                for name in sorted(disk.list_names(Table.FRAGMENT, height)):
-                    disk.delete_row(Key(Table.FRAGMENT, height, name))
+                for table in (Table.FRAGMENT, Table.FRAGMENT_INDEX):
+                    for name in sorted(disk.list_names(table, height)):
+                        disk.delete_row(Key(table, height, name))
 
 
 def erase_removed_voters(disk: Disk, history: History) -> None:

@@ -21,10 +21,10 @@ class HandoverReporter:
         self._get_history_source = services.get_history_source
         self._load_layout = services.history.load_released_layout
 
-    def build_evidence(self) -> HandoverEvidence:
+    def build_evidence(self, inventory_start: int) -> HandoverEvidence:
         parents = [] if self._epoch.is_server(self._index) else self._heartbeats.list_parents()
         return self._build_share_evidence() | HandoverEvidence(
-            inventory=self._inventory.get_inventory(),
+            window=self._inventory.build_window(inventory_start),
             has_confirmations=self._finality.has_majority,
             has_present_parent=any(peer not in self._epoch.layout.absent for peer in parents),
             history_source=self._get_history_source(),

@@ -39,7 +39,7 @@ class MarginCheck:
         proposers = self._proposer.election.iterate_candidates()
         return (
             self._epoch.ledger.has_recovered_batch
-            or any(vote.log_ballot for vote in self._inventory.get_inventory())
+            or self._inventory.may_have_logged_votes()
             or (
                 self._detector.find_unsuspected(proposers) == self._index
                 and self._proposer.lacks_inventory

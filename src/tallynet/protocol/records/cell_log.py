@@ -68,6 +68,8 @@ class CellStateCache:
 
     def compute_state(self, entries: tuple[bytes, ...]) -> CellState:
         """A later call with further entries updates the result in place."""
+        if entries is self._entries:
+            return self._state
         if entries[: len(self._entries)] != self._entries:
             self._entries, self._state = (), CellState()
         for entry in entries[len(self._entries) :]:

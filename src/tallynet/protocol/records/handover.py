@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.records.inventory import Inventory, merge_inventories
+from tallynet.protocol.records.inventory import Inventory, InventoryWindow, merge_windows
 
 MAX_RANGE_COUNT = 16
 
@@ -46,7 +46,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     blocked_tallies: RoundRanges = ()
     duplicate_indices: PeerSet = NO_PEERS  # a responder has refused a second key for each
     has_confirmations: bool = False  # `Finality.has_majority` of any responder
-    inventory: Inventory = ()
+    window: InventoryWindow = InventoryWindow()
     lacking_logs: PeerSet = (
         NO_PEERS  # they have lost the disk with which they held a released height
     )
@@ -55,6 +55,10 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     history_source: Natural | None = None  # a responder is fetching later decisions from it
     lacking_reference: PeerSet = NO_PEERS  # they have not found the labels that votes are coded on
     degraded: PeerSet = NO_PEERS  # they ask for a renewal; see unsummed_votes.py
+
+    @property
+    def inventory(self) -> Inventory:
+        return self.window.votes
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -66,7 +70,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             merge_ranges(self.blocked_tallies + other.blocked_tallies),
             self.duplicate_indices | other.duplicate_indices,
             self.has_confirmations or other.has_confirmations,
-            merge_inventories(self.inventory, other.inventory),
+            merge_windows(self.window, other.window),
             self.lacking_logs | other.lacking_logs,
             self.has_present_parent or other.has_present_parent,
             other.history_source if self.history_source is None else self.history_source,

@@ -21,8 +21,9 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import EncodedLabels
 from tallynet.protocol.records.decision import Final, Proposal, decode_proposal
-from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.uplinks import decode_uplinks
+from tallynet.protocol.replication.acceptor_rows import AcceptorRows
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.replication.ledger_checks import LayoutSource, check_ledger_changes
 from tallynet.tally.labels import Labels
@@ -33,8 +34,7 @@ MAX_BALLOT_COUNTER = 2**61  # leaves room for higher ballots within the limit of
 
 
 def read_acceptor_state(disk: Disk, height: int, log_name: bytes) -> AcceptorState:
-    row = disk.read_row(Key(Table.ACCEPTOR, height, log_name))
-    return AcceptorState() if row is None else decode_value(row, AcceptorState)
+    return AcceptorRows(disk, height, log_name).read_state()
 
 
 class DurableAcceptor:
@@ -48,10 +48,11 @@ class DurableAcceptor:
     ) -> None:
         self._index = environment.identity.index
         self._disk = disk
-        self.state = read_acceptor_state(disk, epoch.height, log_name)
+        self._rows = AcceptorRows(disk, epoch.height, log_name)
+        self.state = self._rows.read_state()
         self._epoch = epoch
         self._freshness = freshness
-        self._key = Key(Table.ACCEPTOR, epoch.height, log_name)
+        self._log_name = log_name
         self._confirmed: dict[int, int] = {}  # incarnations, by acceptor
 
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
@@ -59,14 +60,14 @@ class DurableAcceptor:
             raise RemoteProtocolError(f"the ballot counter is {request.ballot.counter}")
         responder = self._freshness.describe_responder(self._epoch)
         state, reply = apply_request(self.state, request, responder)
-        if self._key.name == FLEET_LOG and not isinstance(request, Accept):
+        if self._log_name == FLEET_LOG and not isinstance(request, Accept):
             incarnations = self._freshness.list_incarnations(self._epoch)
             self._confirmed.update(request.confirmed if self._epoch.names_incarnations else ())
             confirmed = tuple(sorted(self._confirmed.items()))
             reply = msgspec.structs.replace(reply, incarnations=incarnations, confirmed=confirmed)
         if state != self.state:
             self.state = state
-            self._disk.write_row(self._key, encode_value(state))
+            self._rows.write_state(state)
         # A repeated request changes nothing, but the first one's write may still be outstanding.
         self._disk.call_after_sync(lambda: send_reply(reply))
 

@@ -120,7 +120,7 @@ class Holder:
         self._acceptor.handle_request(request, send_reply)
         if (log := self._acceptor.state.log) is not previous_log:
             state = self._states.compute_state(log.entries)
-            self._reporter.discard_votes(state.admissions)
+            self._reporter.discard_votes(state)
             self._standby.set_log(state, len(log.entries))
             if state.has_partial_entry:
                 self._report_degraded_height(self._height)
@@ -179,8 +179,12 @@ class Holder:
         """Replace a reference by its entries. The leader sends them in full if that fails."""
         match request:
             case AppendReference(ballot, start, voters, is_close, entry_hash):
-                vote_ids = dict(self._store.fragments.keys()) | request.unreported
-                admissions = {voter: vote_ids[voter] for voter in voters if voter in vote_ids}
+                stored, unreported = self._store.fragment_store.list_vote_ids, request.unreported
+                admissions = {
+                    voter: unreported.get(voter) or stored(voter)[-1]
+                    for voter in voters
+                    if voter in unreported or stored(voter)
+                }
                 entry = encode_value(
                     CellEntry(admissions, is_close, request.lacking_holders, request.is_partial)
                 )

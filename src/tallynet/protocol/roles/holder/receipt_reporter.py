@@ -5,7 +5,7 @@ batch. Only the last votes of the cell are reported unasked, since the round wai
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.disk import Disk
@@ -19,7 +19,7 @@ from tallynet.protocol.messages.dispersal import (
     Receipts,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.cell_log import combine_vote_ids
+from tallynet.protocol.records.cell_log import CellState, combine_vote_ids
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
 # One vote that TCP is retransmitting to this holder must not delay the receipts of the others.
@@ -33,32 +33,35 @@ class ReceiptReporter:
         self._store = store
         self._height = store.epoch.height
         unlisted = cell.voters - store.epoch.ledger.voters
-        self._awaited = set(unlisted).difference(voter for voter, _ in store.fragments)
-        self._absent = set(cell.voters & store.epoch.layout.absent)
+        self._awaited = unlisted - PeerSet.from_indices(voter for voter, _ in store.fragments)
+        self._absent = store.epoch.layout.absent
         self._unreported: dict[FragmentKey, None] = {}
         self._is_compact = True  # as last requested
 
     @property
     def awaited_count(self) -> int:
         """The number of voters that are present, and of whose votes this holder knows nothing."""
-        return len(self._awaited) - len(self._awaited & self._absent)
+        return len(self._awaited - self._absent)
 
     def set_absent_peers(self, absent: PeerSet) -> None:
-        self._absent = set(absent)
+        self._absent = absent
 
     def add_fragments(self, fragments: list[Fragment]) -> None:
+        self._awaited -= PeerSet.from_indices(fragment.voter for fragment in fragments)
         for voter, vote_id, fragment_index, _ in fragments:
-            self._awaited.discard(voter)
             self._unreported[voter, vote_id, fragment_index] = None
 
-    def discard_votes(self, admitted: Container[int]) -> None:
-        self._awaited = {voter for voter in self._awaited if voter not in admitted}
-        self._unreported = {key: None for key in self._unreported if key[0] not in admitted}
+    def discard_votes(self, log: CellState) -> None:
+        self._awaited -= log.voters
+        self._unreported = {key: None for key in self._unreported if key[0] not in log.admissions}
 
     def handle_request(self, sender: int, request: ReceiptRequest) -> None:
-        voters, fragments = set(request.voters), self._store.fragments
+        store = self._store.fragment_store
         keys = [
-            (*vote, index) for vote in fragments if vote[0] in voters for index in fragments[vote]
+            (voter, vote_id, index)
+            for voter in dict.fromkeys(request.voters)
+            for vote_id in store.list_vote_ids(voter)
+            for index in store.locations[voter, vote_id]
         ]
         self._is_compact = request.is_compact
         self._send_receipts(sender, keys)

@@ -68,6 +68,7 @@ class SliceStandby:
         self._reconstruction = state.reconstruction
         self._admissions: Admissions = {}
         self._is_closed = False  # whether the log, which may not be committed, has a closing entry
+        self._examined_count = 0  # of `_admissions`
         self.is_streaming = False
         self._assignments: dict[int, _Assignment] | None = None  # by slice index, once needed
         self._absent = NO_PEERS
@@ -82,6 +83,7 @@ class SliceStandby:
     def set_log(self, state: CellState, entry_count: int) -> None:
         """The counting follows in the next check, so that it does not delay the log's fsync."""
         now, store = self._clock.now, self._store
+        is_extended = state.admissions is self._admissions  # otherwise another ballot replaced them
         self._admissions, self._is_closed = state.admissions, state.is_closed
         self._activity_time = now
         if state.admissions:
@@ -95,7 +97,7 @@ class SliceStandby:
         )
         if self._assignments is None:
             self._assign_slices()
-        self._find_gaps()
+        self._find_gaps(self._examined_count if is_extended else 0)
 
     def check_timeouts(self, is_ending: bool) -> None:
         if self._store.get_closed_set(self._cell.index) is not None:
@@ -169,12 +171,18 @@ class SliceStandby:
                 assignment = previous.get(slice_index, _Assignment(holders[0]))
                 self._assignments[slice_index] = assignment
                 assignment.executor = holders[0]
-        self._find_gaps()
+        self._find_gaps(first_index=0)
 
-    def _find_gaps(self) -> None:
+    def _find_gaps(self, first_index: int) -> None:
+        """The admissions before `first_index` have been examined for the present assignments."""
+        self._examined_count = len(self._admissions)
+        newest = itertools.islice(
+            reversed(self._admissions.items()), self._examined_count - first_index
+        )
+        added = [*newest][::-1] if self._assignments and not self.is_streaming else []
         for slice_index, assignment in (self._assignments or {}).items():
             if not self.is_streaming:
-                votes = self._admissions.items()
+                votes = [*(assignment.gap_times if first_index else ()), *added]
                 assignment.gap_times = self._update_gap_times(slice_index, assignment, votes)
             self._clock.schedule_check(self._clock.now)
 

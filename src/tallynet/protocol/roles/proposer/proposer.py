@@ -47,6 +47,7 @@ from tallynet.protocol.roles.proposer.abort_policy import AbortPolicy
 from tallynet.protocol.roles.proposer.checkpoint_policy import CheckpointPolicy
 from tallynet.protocol.roles.proposer.fold_policy import FoldPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
+from tallynet.protocol.roles.proposer.inventory_scan import InventoryScan
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.recovery import Recovery, RecoveryPlan
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
@@ -101,6 +102,7 @@ class Proposer:
         self._folds = folds
         self._fold_policy = FoldPolicy(history)
         self._released = released
+        self._scan = InventoryScan()
         self._start_time = self._clock.now
         self.election = election
         self._router = router
@@ -285,13 +287,15 @@ class Proposer:
         )
         has_silent_server = bool(self._epoch.registry.servers - leader.promised.members)
         is_old = has_silent_server and now >= self._request_time + interval
-        return is_old or self._request_time < self.supervisor.closing_time <= now
+        is_unfinished = not (self._scan.is_complete or self.supervisor.is_checkpointing)
+        return is_old or is_unfinished or self._scan.pass_time < self.supervisor.closing_time <= now
 
     def _is_recovery_complete(self, ledger: Ledger) -> bool:
         """Return whether no vote of a released cell is left to be recovered, or to be stored."""
         if not ledger.released:
             return True
-        is_polled = self._is_poll_complete and self._request_time >= self.supervisor.closing_time
+        is_polled = self._is_poll_complete and self._scan.is_complete
+        is_polled &= self._scan.pass_time >= self.supervisor.closing_time
         return is_polled and not (ledger.has_recovered_batch or self._has_recoverable_votes())
 
     def _has_recoverable_votes(self) -> bool:
@@ -321,7 +325,11 @@ class Proposer:
         rule = self._recovery.rule if self._recovery.is_active else self._epoch.layout.fleet_rule
         self._poll = Leader(self._ballot, rule, state.log)
         self._poll_number += 1
-        prepare = replace(self._poll.prepare, confirmed=self._prover.handle_poll_start())
+        prepare = replace(
+            self._poll.prepare,
+            confirmed=self._prover.handle_poll_start(),
+            inventory_start=self._scan.start_poll(self._clock.now),
+        )
         self._is_poll_complete = False
         self._broadcast_request(prepare, self._poll_number)
 
@@ -420,6 +428,7 @@ class Proposer:
         if is_complete:
             self._silent = self._epoch.registry.acceptors - responders.members
             self.supervisor.losses.record_complete_poll(responders.members)
+            self._scan.handle_complete_poll(self._evidence.window, self._has_recoverable_votes())
         self._returned.handle_poll_quorum(responders, self._evidence.degraded, is_complete)
         self._prover.handle_poll_quorum(responders, is_complete, self._evidence.has_confirmations)
         self._clock.schedule_check(self._clock.now)
@@ -528,10 +537,10 @@ class Proposer:
         return peers if has_quorum and peers & registry.servers else responders
 
     def _describe_fleet(self, leader: Leader, reachable: PeerSet) -> FleetState:
-        has_enough_votes = self.supervisor.has_enough_votes
-        return FleetState(
-            reachable, leader.promised, self._evidence, has_enough_votes=has_enough_votes
-        )
+        has_enough_votes, evidence = self.supervisor.has_enough_votes, self._evidence
+        if self._scan.is_partial:  # a leaving server may have a released vote of another window
+            evidence = replace(evidence, taking_over=leader.promised.members)
+        return FleetState(reachable, leader.promised, evidence, has_enough_votes=has_enough_votes)
 
     def _announce_decision(self, entry: bytes) -> None:
         self._leader = None

@@ -182,6 +182,8 @@ class Supervisor:
     @property
     def quorum_age_seconds(self) -> float:
         seconds = self._clock.now - self._start_times[Phase.AWAITING_TARGET]
+        if (time := self._epoch.earlier_quorum_time) is not None:
+            seconds = max(seconds, self._clock.read_unix_time() - time)
         return max(seconds, self._target.quorum_age_seconds)
 
     @property

@@ -12,7 +12,7 @@ from tallynet.protocol.services.tallying.height_states import HeightStates
 
 
 class ListedVote:
-    """This peer's vote in the ledger of any round. It keeps no state."""
+    """This peer's vote in the ledger of any round."""
 
     def __init__(
         self,
@@ -28,6 +28,13 @@ class ListedVote:
         self._history = history
         self._states = states
         self._freshness = freshness
+        self._upload = (0, b"")  # the round and the digest of this process's last upload
+
+    def record_upload(self, round_number: int, digest: bytes) -> None:
+        self._upload = (round_number, digest)
+
+    def has_uploaded(self, round_number: int, digest: bytes) -> bool:
+        return self._upload == (round_number, digest)
 
     def find_admitted_attempt(self, heights: range, digest: bytes) -> int:
         """Return the last attempt that admitted that vector at one of `heights`, or 0."""

@@ -73,6 +73,7 @@ class Uploader:
         self._pair: list[int] = []  # of late delegates, as of the first upload
         self._is_voting_ending = is_voting_ending
         self._delegate: int | None = None  # has been sent the vote
+        self._session = 0  # with it, at that time
         self._arrival_time = math.inf  # of that upload, at the latest
         self._request_time = -math.inf  # of the last `DispersalRequest`
         self._full_upload_delegate: int | None = None  # of the last upload, unless that was a delta
@@ -124,7 +125,7 @@ class Uploader:
             )
             assert delegate is not None
             self._bases.remove_base((self._index, self._delegate))
-        self._delegate = delegate
+        self._delegate, self._session = delegate, self._detector.get_session(delegate)
         upload = self._send_upload(delegate, Upload(self._height, vote_id, slices), vector)
         # A ping to the delegate waits behind the upload. The link may be slower than its hint, so
         # the ping delay doubles with each upload.
@@ -135,6 +136,18 @@ class Uploader:
             self._arrival_time = self._clock.now + ping_delay_seconds
         self._full_upload_delegate = delegate if upload.base_id is None else None
         self._upload_count += 1
+
+    def continue_upload(self, previous: "Uploader") -> None:
+        """After a checkpoint, the delegate of `previous` goes on; see running_uploads.py."""
+        delegate = previous._delegate
+        if delegate in (None, self._index) or len(previous._pair) == 2:
+            return
+        assert delegate is not None
+        is_connected = previous._session == self._detector.get_session(delegate)
+        is_fitting = previous._cell.slice_count == self._cell.slice_count
+        if is_connected and is_fitting and delegate in self._cell.rule.members:
+            self._delegate, self._session, self._upload_count = delegate, previous._session, 1
+            self._arrival_time = previous._arrival_time
 
     def prepare_upload(self) -> None:
         """Call it on every check while this peer has no vote."""

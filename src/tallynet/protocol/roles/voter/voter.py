@@ -119,6 +119,15 @@ class Voter:
         self._codec.prepare_slices(self._cell.slice_count)
 
     def submit_vote(self, vote: Vote) -> VoteResult:
+        """A vector that this process has uploaded stays pending: a recovery may yet count it."""
+        result = self._check_vote(vote)
+        if result.state is VoteState.ALREADY_VOTED and self._listed_vote.has_uploaded(
+            self._epoch.round_number, vote.digest
+        ):
+            return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote.digest))
+        return result
+
+    def _check_vote(self, vote: Vote) -> VoteResult:
         if self.is_listed:
             return self._check_listed_vote(vote)
         is_admitted = is_id_of_vote(self.admitted_id, vote.digest)
@@ -257,6 +266,7 @@ class Voter:
             # As a leader, it tells the proposer which holders it misses.
             self._request_admission(self._index, self._index, digest)
         if self._should_disperse and not self._is_answered and self._may_upload(digest):
+            self._listed_vote.record_upload(self._epoch.round_number, digest)
             self._uploader.ensure_upload(get_vote_id(digest), self._saved.slices, self._vector)
 
     def _select_other_leaders(self, leader: int | None) -> PeerSet:

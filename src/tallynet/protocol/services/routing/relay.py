@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-from tallynet.consensus.messages import Accept, Reply, Request
+from tallynet.consensus.messages import Accept, Prepare, Reply, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
@@ -45,7 +45,7 @@ class Relay:
         detector: FailureDetector,
         epoch: Epoch,
         acceptor: FleetAcceptor,
-        build_evidence: Callable[[], HandoverEvidence],
+        build_evidence: Callable[[int], HandoverEvidence],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -342,8 +342,8 @@ class Relay:
             self._replies.handle_partial_request(broadcast)
         elif node in broadcast.pending_nodes and not broadcast.is_ended:
             request = broadcast.chunks.assemble_request()
-            if not broadcast.is_accept:
-                broadcast.evidence |= self._build_evidence()
+            if isinstance(request, Prepare):
+                broadcast.evidence |= self._build_evidence(request.inventory_start)
             self._acceptor.handle_request(
                 request,
                 lambda reply: self._merge_reply(broadcast, node, reply, is_complete=True),

@@ -1,4 +1,7 @@
-"""The fragments of one height. Memory holds their index, and the data of a few rows."""
+"""The fragments of one height. Memory holds their index, and the data of a few rows.
+
+A large row has an index row beside it, so that a restart need not read the fragments.
+"""
 
 from collections.abc import Callable, Iterable, Mapping
 from random import Random
@@ -12,10 +15,13 @@ from tallynet.protocol.records.serialization import decode_value, encode_value
 from tallynet.tally.steps import Steps, run_steps
 
 MAX_CACHED_BYTES = 2**23  # of the rows that were used last; the last one is kept at any size
+MIN_INDEXED_ROW_BYTES = 8_000  # a smaller row is read as quickly as its index
 READ_NANOSECONDS_PER_BYTE = 2
+INDEX_NANOSECONDS_PER_FRAGMENT = 2_000
 
 VoteKey = tuple[int, VoteId]  # with its voter
 _Row = dict[tuple[int, VoteId, int], bytes]  # by (voter, vote id, fragment index)
+_IndexRow = list[tuple[int, VoteId, int, int]]  # those keys, each with the size of its data
 
 
 class Location(NamedTuple):
@@ -29,6 +35,8 @@ class FragmentStore:
         self._random = random
         self._height = height
         self._locations: dict[VoteKey, dict[int, Location]] = {}
+        self._vote_ids: dict[int, tuple[VoteId, ...]] = {}  # by voter, in the order of arrival
+        self._index_rows: dict[bytes, bytes] = {}  # by name, until they are decoded
         self._unindexed_names: list[bytes] | None = None  # None until they are listed
         self._unsaved: _Row = {}
         self._cached_rows: dict[bytes, _Row] = {}  # by name, least recently used first
@@ -55,14 +63,23 @@ class FragmentStore:
         if self._unindexed_names is None:
             names = self._disk.list_names(Table.FRAGMENT, self._height)
             self._unindexed_names = sorted(names, reverse=True)
+            self._index_rows = self._disk.read_rows(Table.FRAGMENT_INDEX, self._height)
         while self._unindexed_names:
-            row = self._load_row(name := self._unindexed_names.pop())
-            for (voter, vote_id, fragment_index), data in row.items():
-                locations = self._locations.setdefault((voter, vote_id), {})
-                locations.setdefault(fragment_index, Location(name, len(data)))
-            self._indexed_count += len(row)
-            self._indexed_bytes += _count_bytes(row)
-            yield READ_NANOSECONDS_PER_BYTE * _count_bytes(row)
+            name, read_bytes = self._unindexed_names.pop(), 0
+            if (encoded := self._index_rows.pop(name, None)) is None:
+                entries = _list_entries(row := self._load_row(name))
+                read_bytes = _count_bytes(row)
+            else:
+                entries = decode_value(encoded, _IndexRow)
+            for voter, vote_id, fragment_index, byte_count in entries:
+                self._add_location((voter, vote_id), fragment_index, Location(name, byte_count))
+            yield READ_NANOSECONDS_PER_BYTE * read_bytes + INDEX_NANOSECONDS_PER_FRAGMENT * len(
+                entries
+            )
+
+    def list_vote_ids(self, voter: int) -> tuple[VoteId, ...]:
+        """Return those of the vectors of `voter` that have a fragment here, the newest last."""
+        return self._vote_ids.get(voter, ()) if self.locations else ()
 
     def read_fragment(self, vote: VoteKey, fragment_index: int) -> bytes | None:
         if (location := self.locations.get(vote, {}).get(fragment_index)) is None:
@@ -81,10 +98,8 @@ class FragmentStore:
         votes = []
         for voter, vote_id, fragment_index, data in fragments:
             if fragment_index not in self.locations.get(vote := (voter, vote_id), ()):
-                self._locations.setdefault(vote, {})[fragment_index] = Location(None, len(data))
+                self._add_location(vote, fragment_index, Location(None, len(data)))
                 self._unsaved[voter, vote_id, fragment_index] = data
-                self._indexed_count += 1
-                self._indexed_bytes += len(data)
                 votes.append(vote)
         self._on_addition(votes)
 
@@ -94,6 +109,7 @@ class FragmentStore:
         if name is None:
             del self._unsaved[key]
         else:
+            self._disk.delete_row(Key(Table.FRAGMENT_INDEX, self._height, name))
             self._write_row(name, {k: data for k, data in self._load_row(name).items() if k != key})
 
     def save_fragments(self) -> None:
@@ -105,9 +121,20 @@ class FragmentStore:
             self._locations[voter, vote_id][fragment_index] = Location(name, len(data))
         self._write_row(name, row)
 
+    def _add_location(self, vote: VoteKey, fragment_index: int, location: Location) -> None:
+        if (locations := self._locations.get(vote)) is None:
+            locations = self._locations[vote] = {}
+            self._vote_ids[vote[0]] = (*self._vote_ids.get(vote[0], ()), vote[1])
+        locations.setdefault(fragment_index, location)
+        self._indexed_count += 1
+        self._indexed_bytes += location.byte_count
+
     def _write_row(self, name: bytes, row: _Row) -> None:
         fragments = [Fragment(*key, data) for key, data in row.items()]
         self._disk.write_row(Key(Table.FRAGMENT, self._height, name), encode_value(fragments))
+        if _count_bytes(row) >= MIN_INDEXED_ROW_BYTES:
+            key = Key(Table.FRAGMENT_INDEX, self._height, name)
+            self._disk.write_row(key, encode_value(_list_entries(row)))
         self._cache_row(name, row)
 
     def _load_row(self, name: bytes) -> _Row:
@@ -124,6 +151,10 @@ class FragmentStore:
         while self._cached_rows and self._cached_bytes > MAX_CACHED_BYTES:
             self._cached_bytes -= _count_bytes(self._cached_rows.pop(next(iter(self._cached_rows))))
         self._cached_rows[name] = row
+
+
+def _list_entries(row: _Row) -> _IndexRow:
+    return [(*key, len(data)) for key, data in row.items()]
 
 
 def _count_bytes(row: _Row) -> int:

@@ -1,0 +1,40 @@
+# Work that grew with the votes
+
+## Problem
+
+The ledger's first version left five costs that grow with the votes so far, or with the length of an upload. Only the checkpoint at 2,000 votes a cell bounded some of them, and that waits 30 s,
+in which a peak of 1,000 visits a second brings 30,000 votes. In a trickle, each vote is an entry of its cell's log, so a cost for each entry is a cost for each vote.
+
+| cost | cause | change |
+| --- | --- | --- |
+| Each entry rewrote the whole log | One row for each acceptor | Segments of 8 KB, each written once. The log of a round of 1,000 peers has none. |
+| Each entry, and each request for receipts, scanned all fragments, all admissions and all registered voters | Dictionaries and sets that were rebuilt | An index by voter; a bitmap of the awaited voters; the standby examines only new admissions |
+| A restart read every fragment of the open height in one call | The keys were only in the rows of the data | An index row beside each row of 8 KB or more |
+| One poll listed every released vote | A tally timeout releases all batches | Windows of 2,000 voters |
+| An upload started again at a checkpoint | Messages of an ended height are dropped | The delegate renews it |
+
+## The index of the fragments
+
+| option | verdict |
+| --- | --- |
+| Index in steps, and answer nothing until that is done | Every caller needs a state for "not yet", the poll's inventory included. |
+| The keys in the row's name | A row of 900 votes would have a primary key of 27 KB. |
+| **A second row** | Chosen. Rows of earlier formats, and rows whose index is damaged, are read as before. |
+
+## The inventory
+
+| option | verdict |
+| --- | --- |
+| List a released batch again as a whole, by its checksum | Running voters have voted again by then, so the batch must shrink, which needs its vote ids. |
+| The lowest 2,000 unlisted voters, without a cursor | Votes that cannot be rebuilt stay unlisted, and fill the window for ever. |
+| Windows by height | The choice between two vectors of one voter needs all heights. |
+| **A start index in the poll, and a stop index in the reply** | Chosen. A merge keeps the lower stop, so every entry below it is complete. |
+
+A `Final` needs one pass over all windows that began after the close. A server that has not read its released heights yet answers with an empty window that ends at its start, so that is bounded too.
+A server's removal waits for the `Final` while unrecoverable votes fill more than one window.
+
+## The upload
+
+The voter kept its vote, but sent it again at the new height, up to three times in a test with 32 kbit/s. The attempt and the codec survive a checkpoint, so the delegate now takes an `Upload` of the ended height, and
+those that it had received for voters that the checkpoint does not list. The voter keeps its delegate if that is a holder of its new cell, and the connection is the same. If the delegate lacks the vote
+after all, the leader's request for the fragments brings it, as after a restart. A delegate that a rebalance has moved to another cell cannot disperse, and forwarding would need a new authorization; that upload starts again, as does one whose number of slices has changed.
