@@ -8,7 +8,7 @@ from typing import Any
 from tallynet.protocol.chain import history, labels, vote_slices
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.placement import delegation
-from tallynet.protocol.replication import acceptors
+from tallynet.protocol.replication import acceptor_rows, acceptors
 from tallynet.protocol.roles.proposer import rebalance
 from tallynet.protocol.services.dispersal import disperser, upload_bases
 from tallynet.protocol.services.routing.chunked_request import ChunkedRequest
@@ -44,7 +44,7 @@ _REPEATED_CALLS: tuple[_Target, ...] = (
     ((disperser, reconstruction), "encode_fragments", lambda slices, count: (count, *slices)),
     ((labels, vote_slices, upload_bases), "compute_vector_digest", id),
     ((acceptors,), "decode_proposal", _build_value_key),
-    ((acceptors, labels), "encode_value", _build_value_key),
+    ((acceptor_rows, labels), "encode_value", _build_value_key),
     ((ChunkedRequest,), "assemble_request", lambda chunks: (chunks.head, *chunks.tail)),
 )
 # A real peer runs these once for each distinct argument.
