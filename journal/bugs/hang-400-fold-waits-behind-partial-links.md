@@ -1,6 +1,6 @@
 # hang-400: with partial links, the fold of a recovered batch never ends
 
-The main cause is fixed; the last section is open.
+It is fixed; the last section is open.
 
 ## Found
 
@@ -23,12 +23,18 @@ reachable. The others had returned, and no decision would list them before the `
 ## Fix
 
 While the ledger has a recovered batch, every remaining server is a keeper. Letting only the writer use other servers as substitutes was rejected: the check of restarted keepers,
-which guards the recording of a sum, would not have covered them. While a server is leaving, the keepers stay the reachable ones, since the handover counts on them; the stall can still occur then.
+which guards the recording of a sum, would not have covered them.
+
+That first fix left two cases:
+
+- **A leaving server.** The keepers then stayed the reachable servers, since the handover counts on them. The two uses are now separate: new blobs go to `get_writing_keepers`, which the check of restarted
+  keepers follows too, and repair and the handover keep `get_current_keepers`. A recovery therefore also no longer moves the shares of earlier rounds.
+- **A proposer without links to a majority of the servers**, as in 2400310. An executor with such links refuses its task, but only the proposer has the manifest. It now asks the keepers that it reaches to write the manifest too.
 
 ## Test
 
-Seed 78 of `test_seed_meets_the_round_timeouts_if_no_peer_sleeps` fails without the fix. No directed test exists. Seeds 2400269 and 2400310 pass with it.
-In 2400310, the stalled writer was a proposer with partial links; one that itself reaches no majority of the servers is still not replaced.
+Seed 78 of `test_seed_meets_the_round_timeouts_if_no_peer_sleeps` failed without the first fix. In `tests/simulation/test_blob_transfer.py`,
+`test_returned_servers_store_recovered_votes_while_a_server_is_leaving` and `test_manifest_reaches_a_majority_through_another_keeper` cover the two other cases.
 
 ## A related stall that is by design
 

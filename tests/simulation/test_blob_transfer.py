@@ -8,15 +8,19 @@ import pytest
 from tallynet.protocol.chain.transfer_gate import BURST_SECONDS
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.blobs import BlobRequest, StoreBlob
+from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.records.blob import hash_blob
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
+    cut_links,
     join_peers,
     request_checkpoint,
     run_round,
+    start_fleet,
     start_network,
+    submit_votes,
 )
 
 DATA = random.Random(0).randbytes(20_000)
@@ -102,6 +106,36 @@ def test_blob_on_a_minority_of_the_servers_is_not_stored():
     assert not store_blob(simulation, 0, seconds=30)
     simulation.start_peers([3])
     assert store_blob(simulation, 0)
+
+
+@pytest.mark.parametrize("is_majority_running", [True, False])
+def test_manifest_reaches_a_majority_through_another_keeper(is_majority_running):
+    simulation = start_network(7, FIXED_RATES)
+    cut_links(simulation, [0], range(3, 7))
+    simulation.stop_peers([] if is_majority_running else range(3, 7))
+    is_stored = poll_service(simulation, 0, lambda s: s.store_blob(1, DATA, is_manifest=True), 30)
+    assert bool(is_stored) == is_majority_running
+    assert len(list_keepers(simulation)) == (7 if is_majority_running else 3)
+
+
+def test_returned_servers_store_recovered_votes_while_a_server_is_leaving():
+    simulation, servers, (voter,) = start_fleet(10, 1, outbound_only_count=20)
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter, *servers[5:]])
+    submit_votes(simulation, [*servers[:5], *range(10, voter)])
+    simulation.wait_until(
+        lambda: simulation.chain.epoch.ledger.has_recovered_batch, TIMEOUT_SECONDS, "the recovery"
+    )
+    simulation.request_removal(simulation.nodes[0].process, [4])
+    simulation.wait_until(lambda: simulation.chain.epoch.layout.leaving, 300, "the acceptance")
+    simulation.wait_for_catch_up(servers[:5], TIMEOUT_SECONDS)
+    simulation.network.lost_types = {RelayRequest}  # no decision lists the returned servers
+    simulation.start_peers(servers[5:])
+    simulation.scheduler.advance_time(60)
+    assert all(simulation.nodes[peer].storage.list_names(Table.BLOB, 1) for peer in servers[5:])
+
+    simulation.network.lost_types = set()
+    assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
 
 
 def test_blob_is_fetched_from_earlier_keepers_after_the_network_has_grown():

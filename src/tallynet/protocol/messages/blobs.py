@@ -25,6 +25,8 @@ class StoreBlob(Message, tag=120):
     round_number: Natural
     blob_hash: BlobHash
     chunk: ShareChunk | None  # None if it only asks for a receipt
+    # The sender reaches no majority of the keepers, so the receiver is to write this manifest too.
+    is_delegated: bool = False
 
 
 class BlobReceipt(Message, tag=121):
@@ -32,6 +34,7 @@ class BlobReceipt(Message, tag=121):
     blob_hash: BlobHash
     indices: Annotated[bytes, Meta(max_length=WHOLE_INDEX + 1)]  # the sender has fsynced these
     offset: Natural = 0  # of the next chunk of an incomplete share
+    is_stored: bool = False  # the sender has written a delegated manifest to enough keepers
 
 
 class BlobRequest(Message, tag=122):

@@ -1,6 +1,7 @@
 """Answers the requests of other peers to store a share, or to send one."""
 
 from collections import deque
+from collections.abc import Callable
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
@@ -18,6 +19,7 @@ from tallynet.protocol.records.blob import (
     is_valid_share,
     join_share,
     list_missing_indices,
+    rebuild_blob,
 )
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.blobs.chunks import ShareBuffer, TransferWindows, cut_chunk
@@ -36,12 +38,14 @@ class BlobResponder:
         disk: Disk,
         history: History,
         store: BlobStore,
+        write_manifest: Callable[[int, bytes], bool],
     ) -> None:
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._disk = disk
         self._history = history
         self._store = store
+        self._write_manifest = write_manifest
         self._windows = TransferWindows(detector, history)
         # By writer, round and blob hash, the least recently used first.
         self._buffers: dict[tuple[int, int, bytes], ShareBuffer] = {}
@@ -69,7 +73,8 @@ class BlobResponder:
                 self._buffers[sender, *key], offset = buffer, buffer.offset
         if len(self._buffers) > MAX_BUFFER_COUNT:
             del self._buffers[next(iter(self._buffers))]
-        receipt = BlobReceipt(history.height, *key, bytes(sorted(indices)), offset)
+        is_stored = request.is_delegated and self._store_delegated_manifest(*key)
+        receipt = BlobReceipt(history.height, *key, bytes(sorted(indices)), offset, is_stored)
         self._disk.call_after_sync(lambda: self._outbox.send_message(sender, receipt))
 
     def handle_request(self, sender: int, request: BlobRequest) -> None:
@@ -80,6 +85,10 @@ class BlobResponder:
             chunk = self._cut_reply(sender, request, fragments)
             reply = BlobReply(self._history.height, *key, request.indices, chunk)
             self._outbox.send_message(sender, reply)
+
+    def _store_delegated_manifest(self, round_number: int, blob_hash: bytes) -> bool:
+        data = rebuild_blob(blob_hash, self._store.read_fragments(round_number, blob_hash) or {})
+        return data is not None and self._write_manifest(round_number, data)
 
     def _cut_reply(
         self, sender: int, request: BlobRequest, fragments: dict[int, bytes]

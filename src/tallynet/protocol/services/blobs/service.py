@@ -68,7 +68,7 @@ class BlobService:
         self._windows = TransferWindows(detector, history)
         self._writer = BlobWriter(environment, detector, history, self.store, gate)
         self._responder = responder = BlobResponder(
-            environment, detector, disk, history, self.store
+            environment, detector, disk, history, self.store, self._writer.store_delegated_manifest
         )
         self._demands: dict[ShareKey, _Demand] = {}
         # An ordered set of the last servers that had fragments. After many keepers have changed,

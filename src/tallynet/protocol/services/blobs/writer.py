@@ -37,6 +37,7 @@ class _Write:
     blob_hash: bytes
     retries: Retries
     is_manifest: bool
+    is_delegated: bool = False  # by another peer
     expiry: float = 0.0
     fragments: dict[int, bytes] = field(default_factory=dict)  # until enough keepers have theirs
     receipts: dict[int, BlobReceipt] = field(default_factory=dict)  # the last of each server
@@ -79,6 +80,13 @@ class BlobWriter:
         if write.stored_height != self._history.height:
             self._clock.schedule_tick()
         return write.stored_height == self._history.height
+
+    def store_delegated_manifest(self, round_number: int, data: bytes) -> bool:
+        is_new = (round_number, data) not in self._writes
+        is_stored = self.store_blob(round_number, data, is_manifest=True)
+        if is_new and (write := self._writes.get((round_number, data))) is not None:
+            write.is_delegated = True
+        return is_stored
 
     def handle_receipt(self, sender: int, receipt: BlobReceipt) -> None:
         for write in self._writes.values():
@@ -127,7 +135,11 @@ class BlobWriter:
         if not write.fragments and not write.stored_height:
             self._start_write(write, shares)
         pending = [p for p in shares if list_missing_indices(confirmed.get(p, ()), shares[p])]
-        if self._is_sufficient(len(shares) - len(pending), len(shares)):
+        if write.is_manifest and not (write.is_delegated or self._is_majority(len(shares))):
+            self._delegate_write(write, shares.keys() - pending)
+        if self._is_sufficient(len(shares) - len(pending), len(shares)) or any(
+            write.receipts[peer].is_stored for peer in confirmed
+        ):
             if write.stored_height != height:
                 self._clock.schedule_check(self._clock.now)  # for the caller of `store_blob`
             write.stored_height, write.fragments = height, {}
@@ -165,8 +177,20 @@ class BlobWriter:
             self._outbox.send_message(peer, message)
         return MESSAGE_OVERHEAD_BYTES + (0 if chunk is None else len(chunk.data))
 
+    def _delegate_write(self, write: _Write, keepers: set[int]) -> None:
+        """An executor with partial links is replaced, but only the proposer has the manifest."""
+        for peer in sorted(keepers - {self._index}):
+            if write.retries.should_transmit(peer, peer):
+                key = (write.round_number, write.blob_hash)
+                self._outbox.send_message(
+                    peer, StoreBlob(self._history.height, *key, None, is_delegated=True)
+                )
+
     def _is_sufficient(self, stored_count: int, keeper_count: int) -> bool:
+        is_complete = stored_count >= count_required_fragments(keeper_count)
+        return is_complete and self._is_majority(stored_count)
+
+    def _is_majority(self, keeper_count: int) -> bool:
         """Otherwise the few servers that this peer reaches would have the only copies."""
-        group_size = min(MAX_SMALL_GROUP_SIZE, len(get_remaining_servers(self._history)))
-        has_majority = 2 * stored_count > group_size
-        return has_majority and stored_count >= count_required_fragments(keeper_count)
+        server_count = len(get_remaining_servers(self._history))
+        return 2 * keeper_count > min(MAX_SMALL_GROUP_SIZE, server_count)
