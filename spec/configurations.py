@@ -106,9 +106,13 @@ _two_vectors = configure_model("ledger", VOTES={0, 1}, HEIGHTS=2)
 _two_voters = configure_model("ledger", VOTES={0, 2}, HEIGHTS=2)
 _removed_voter = configure_model("ledger", "WITH_REMOVAL", VOTES={2}, UPLOADS=1, HEIGHTS=2)
 _keepers = configure_model("keepers", N=3, WIPE_PEERS={0, 1, 2})
+_other_keepers = configure_model("keepers", N=4, HOLDING_PEERS={0, 1}, WIPE_PEERS={1, 2, 3})
+_single_holder = _keepers.add_macros("HOLDING_PEERS=1")
 _changing_keepers = configure_model("keepers", "WITH_KEEPER_CHANGES", N=3)
 _replaced_keeper = configure_model("keepers", N=3, LEAVING_PEERS={0}, JOINING_PEERS={1, 2})
-_leaving_keeper = _keepers.add_macros("LEAVING_PEERS=1", "JOINING_PEERS=4")
+_leaving_keeper = configure_model(
+    "keepers", N=4, HOLDING_PEERS={1, 2}, WIPE_PEERS={0, 3}, LEAVING_PEERS={0}
+)
 
 REMOVED_RULES = [
     *remove_rule(_decision, "BUG_NO_ADOPTION", TWO_DECISIONS),
@@ -177,10 +181,12 @@ REMOVED_RULES = [
     *remove_rule(_two_vectors, "BUG_RELEASE_KEEPS_ATTEMPT", DROPPED_VOTE),
     *remove_rule(_two_voters, "BUG_FINAL_IGNORES_INVENTORY", UNRECOVERED_VOTE),
     *remove_rule(_removed_voter, "BUG_REMOVED_VOTER_COUNTS", "lacks_quorum"),
+    *remove_rule(_keepers, "BUG_LOST_VOTES_UNREPORTED", LOST_BATCH),
+    *remove_rule(_single_holder, "BUG_FEW_HOLDERS_UNREPORTED", LOST_BATCH),
     *remove_rule(_keepers, "BUG_MINORITY_STORES_SUM", LOST_BATCH),
-    *remove_rule(_keepers, "BUG_RECEIPT_OF_EARLIER_HEIGHT", LOST_BATCH),
-    *remove_rule(_keepers, "BUG_RECEIPTS_OF_RESTARTED_KEEPERS", LOST_BATCH),
-    *remove_rule(_keepers, "BUG_UNPOLLED_RESTART_IGNORED", LOST_BATCH),
+    *remove_rule(_other_keepers, "BUG_RECEIPT_OF_EARLIER_HEIGHT", LOST_BATCH),
+    *remove_rule(_other_keepers, "BUG_RECEIPTS_OF_RESTARTED_KEEPERS", LOST_BATCH),
+    *remove_rule(_other_keepers, "BUG_UNPOLLED_RESTART_IGNORED", LOST_BATCH),
     *remove_rule(_changing_keepers, "BUG_FORMER_KEEPER_DELETES", LOST_BATCH),
     *remove_rule(_replaced_keeper, "BUG_REMOVAL_WITHOUT_HANDOVER", LOST_BATCH),
     *remove_rule(_leaving_keeper, "BUG_LEAVING_SERVER_KEEPS", LOST_BATCH),
@@ -235,6 +241,7 @@ LARGE_SEARCHES = [
         configure_model("ledger", VOTES={0, 1}), "BUG_EARLIER_LEDGER_ACKNOWLEDGES", DROPPED_VOTE
     ),
     configure_model("keepers", N=5, WIPE_PEERS={0, 1, 2, 3, 4}, LEAVING_PEERS={0}),
+    configure_model("keepers", N=5, HOLDING_PEERS={0, 1}, WIPE_PEERS={0, 1, 2, 3, 4}),
     configure_model("keepers", "WITH_KEEPER_CHANGES", N=4, WIPE_PEERS={0, 1, 2, 3}),
     configure_model(
         "keepers",

@@ -1,8 +1,9 @@
 /* One batch is replaced by a stored sum, while keepers change, servers leave and disks are lost.
  *
- * Every server has the batch's votes at first, and one copy rebuilds the votes or the sum. The
- * operator replaces disks in turn: the next one is lost only after every server has reported its
- * share as complete. It may be lost at any moment after that report.
+ * The holders have the batch's votes at first, and one copy rebuilds the votes or the sum. Votes are
+ * never copied: a holder that has lost them reports the round until a decision records the sum. The
+ * operator replaces disks in turn: the next one is lost only after no server has reported the round.
+ * It may be lost at any moment after that.
  *
  * Property: a registered server has the sum if a decision has recorded it, and otherwise the votes.
  */
@@ -18,6 +19,9 @@
 #ifndef JOINING_PEERS
 #define JOINING_PEERS 0
 #endif
+#ifndef HOLDING_PEERS
+#define HOLDING_PEERS (ALL_PEERS & ~JOINING_PEERS)
+#endif
 
 /* The chain. */
 byte height, registry = ALL_PEERS & ~JOINING_PEERS, leaving;
@@ -25,7 +29,7 @@ byte keepers = ALL_PEERS & ~JOINING_PEERS;
 bool is_recorded;
 
 /* Sets of servers. */
-byte vote_holders = ALL_PEERS & ~JOINING_PEERS, sum_holders;
+byte vote_holders = HOLDING_PEERS, sum_holders;
 byte current = ALL_PEERS;  /* they have every decision */
 byte restarted, unproven;  /* since this height began; the latter wait for a poll */
 
@@ -33,13 +37,23 @@ byte restarted, unproven;  /* since this height began; the latter wait for a pol
 byte receipts, known_restarted;
 bool is_polled, is_handed_over;
 
-bool is_repaired = true; /* whether the operator has seen a complete status since the last loss */
+bool is_repaired;        /* whether the operator has seen a complete status since the last loss */
 byte servers;            /* 0 between steps */
 
 #define REMAINING (registry & ~leaving)
 #define HOLDERS (is_recorded -> sum_holders : vote_holders)
-#define ASSIGNED (is_recorded -> keepers : REMAINING)
-#define HAS_SHARES ((REMAINING & ~current) == 0 && (ASSIGNED & ~HOLDERS) == 0)
+#ifdef BUG_LOST_VOTES_UNREPORTED
+#define HAS_ALL_VOTES true
+#else
+#define HAS_ALL_VOTES ((HOLDING_PEERS & REMAINING & ~vote_holders) == 0)
+#endif
+#ifdef BUG_FEW_HOLDERS_UNREPORTED
+#define HAS_MARGIN true
+#else
+#define HAS_MARGIN (COUNT(HOLDING_PEERS & REMAINING) >= 2)
+#endif
+#define IS_COMPLETE (is_recorded -> (keepers & ~sum_holders) == 0 : HAS_ALL_VOTES && HAS_MARGIN)
+#define HAS_SHARES ((REMAINING & ~current) == 0 && IS_COMPLETE)
 
 #if defined(BUG_LEAVING_SERVER_KEEPS)
 #define WRITTEN registry
@@ -123,7 +137,7 @@ proctype run_proposer() {
         select_subset(current & registry, MAJORITY(registry));
         printf("peer set %d answers a poll\n", servers);
         known_restarted = known_restarted | REPORTED_RESTARTS;
-        is_handed_over = (REMAINING & ~servers) == 0 && HAS_SHARES;
+        is_handed_over = (REMAINING & ~servers) == 0 && is_recorded && HAS_SHARES;
         is_polled = true;
         unproven = 0;
         servers = 0
@@ -150,10 +164,9 @@ proctype run_server(byte peer) {
         receipts = receipts | BIT(peer)
     }
     :: d_step {
-        CONTAINS(ASSIGNED & current & ~HOLDERS, peer);
+        is_recorded && CONTAINS(keepers & current & ~sum_holders, peer);
         printf("peer %d repairs its share\n", peer);
-        sum_holders = sum_holders | is_recorded << peer;
-        vote_holders = vote_holders | !is_recorded << peer
+        sum_holders = sum_holders | BIT(peer)
     }
     :: d_step {
         CONTAINS(WIPE_PEERS & registry, peer) && is_repaired;
