@@ -12,3 +12,7 @@
 - **Test:** `tests/simulation/test_bare_quorum.py`, which was expected to fail.
 - **Since the ledger:** The seed runs differently, and meets the limit: its two rounds together took 96 s on one commit and 163 s on another. That is
   chance, not a fix, since the waits still add up. The test is now an ordinary one that ends after the liveness phase, where it used to fail.
+- **Fixed:** A directed run showed the sum: 128 peers in cells of 5 holders, of which 40% fall silent. The abort came after 14 to 18 s, and listed them as absent. The next
+  attempt then took another 10 to 12 s, since its leaders, relays and task executors each waited a full timeout for those same peers, one after the other. They now get
+  [one short timeout](../decisions/outages.md), and that attempt takes 3 to 4 s (simulated, three seeds).
+- **Test of the fix:** `test_attempt_after_an_abort_does_not_wait_again_for_the_peers_that_it_lists_as_absent` in `tests/simulation/test_silent_groups.py`.

@@ -43,3 +43,13 @@ A lost quorum shows 2 s later for each level of the tree.
 Servers at first also pinged a backup that they suspected, and two tests of `test_recovery.py` failed. Without these pings both pass. But
 `test_leader_redirects_no_fragment_while_the_first_holders_return` still failed if only their random draw was kept;
 [its cause](../decisions/redirection-after-a-heal.md) was another one.
+
+## Both expected failures are fixed
+
+- **A new root.** The earlier diagnosis was wrong: a new root does presume its silent children reachable. But it asked them for copies only once it counted no
+  quorum, which is after that presumption had expired. It now asks one heartbeat interval before, if the children that have reported are no quorum.
+- **An overloaded uplink.** A suspected child now counts until the suspicion has outlasted the allowance for its link, which is at most 30 s and 0 on a healthy one.
+
+In 200 simulated networks of 5 to 10 servers with random cuts outside a connected quorum, a peer of that quorum reported `no_quorum` in 11 before, and in 2 after.
+Those two are lasting, and were so before: the peer's root and both backups count no quorum, and the root that does is unreachable or ranks earlier. A server takes no count
+from a backup's own tree, since an old count could then circulate. That is left.

@@ -69,7 +69,6 @@ class MutatingNetwork:
         genesis, seed = Genesis(SETTINGS, b"", MEMBERS), self.random.getrandbits(128)
         timing = Timing(
             repair_delay_seconds=3,
-            repair_interval_seconds=3,
             abort_timeout_seconds=2,
         )
         return Peer(

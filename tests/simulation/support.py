@@ -19,6 +19,7 @@ from tallynet.simulation.simulation import Simulation
 
 PROBE_COUNT = 12
 FIXED_RATES = Timing(measurement_interval_seconds=0)  # no peer corrects its link hint
+SUSPICION_SECONDS = FIXED_RATES.ping_interval_seconds + FIXED_RATES.ping_timeout_seconds
 PROMPT_CHANGES = Timing(measurement_interval_seconds=0, membership_delay_seconds=1)
 TIMEOUT_SECONDS = 90  # virtual
 

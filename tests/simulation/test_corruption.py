@@ -125,7 +125,7 @@ def test_vote_that_its_voter_encodes_wrongly_costs_one_attempt(monkeypatch):
 @pytest.mark.parametrize("probes", [range(PROBE_COUNT), range(1, 2), range(PROBE_COUNT - 1, 12)])
 @pytest.mark.usefixtures("unrecorded_sums")
 def test_rows_are_served_only_if_the_tally_has_its_digest(probes, settings):
-    simulation = start_network(len(PEERS), Timing(repair_interval_seconds=1e6), **settings)
+    simulation = start_network(len(PEERS), **settings)
     cell = simulation.chain.epoch.layout.cells[0]
     run_round(simulation, PEERS)
     client = simulation.clients[cell.holders[1]]

@@ -13,6 +13,7 @@ from tallynet.protocol.placement.delegation import iterate_delegates
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
+    SUSPICION_SECONDS,
     TIMEOUT_SECONDS,
     admit_votes,
     count_sent_messages,
@@ -113,7 +114,7 @@ def test_fourth_leader_waits_only_for_outbound_only_voters_that_run(first_lost_r
     simulation.cut_off_peers([lost_voter])
     for ranks in ([first_lost_rank], [1 - first_lost_rank, 2]):
         simulation.cut_off_peers([leaders[rank] for rank in ranks])
-        simulation.scheduler.advance_time(2 * FIXED_RATES.dial_timeout_seconds + 1)
+        simulation.scheduler.advance_time(2 * SUSPICION_SECONDS + 1)
     submit_votes(simulation, [LAST_VOTER])
     final_round = simulation.wait_for_round(2, FIXED_RATES.ping_timeout_seconds)
 
@@ -129,7 +130,7 @@ def test_idle_voter_and_next_leader_pass_over_the_leaders_that_refuse_connection
     stopped_peers = {stopped_voter, *cell.list_connected_leaders(epoch.height)}
     admit_votes(simulation, set(range(LAST_VOTER)) - {stopped_voter})
     simulation.stop_peers(list(stopped_peers))
-    simulation.scheduler.advance_time(2 * FIXED_RATES.dial_timeout_seconds + 1)
+    simulation.scheduler.advance_time(2 * SUSPICION_SECONDS + 1)
     submit_votes(simulation, [LAST_VOTER])
     final_round = simulation.wait_for_round(2, FIXED_RATES.ping_timeout_seconds)
 

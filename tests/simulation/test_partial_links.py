@@ -12,6 +12,7 @@ from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
+    SUSPICION_SECONDS,
     TIMEOUT_SECONDS,
     admit_votes,
     count_sent_messages,
@@ -97,4 +98,4 @@ def test_round_does_not_wait_for_a_stopped_outbound_only_voter():
     start_time = simulation.scheduler.now
     run_round(simulation, range(19))
 
-    assert simulation.scheduler.now - start_time < FIXED_RATES.dial_timeout_seconds
+    assert simulation.scheduler.now - start_time < SUSPICION_SECONDS

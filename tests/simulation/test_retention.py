@@ -28,7 +28,7 @@ from tests.simulation.support import (
     start_peers,
 )
 
-REPAIR_SECONDS = Timing().repair_delay_seconds + 10 * Timing().repair_interval_seconds
+REPAIR_SECONDS = Timing().repair_delay_seconds + 10 * Timing().retry_delay_seconds
 
 
 def test_overlapping_reads_hold_a_bounded_number_of_rows():

@@ -7,14 +7,13 @@ import pytest
 from tallynet.protocol.environment.marks import Mark
 from tests.simulation.support import (
     FIXED_RATES,
+    SUSPICION_SECONDS,
     TIMEOUT_SECONDS,
     admit_votes,
     get_status,
     start_network,
     submit_votes,
 )
-
-SUSPICION_SECONDS = FIXED_RATES.ping_interval_seconds + FIXED_RATES.ping_timeout_seconds
 
 
 def count_marks(simulation, mark):

@@ -384,7 +384,6 @@ def _add_faults(random: Random, scenario: Scenario) -> Scenario:
         checkpoint_delay_seconds=random.choice([10, 60]),
         membership_delay_seconds=random.choice([5, 60]),
         repair_delay_seconds=random.choice([5, 600]),
-        repair_interval_seconds=random.choice([0.5, 2]),
         measurement_interval_seconds=random.choice([0, 0, 20, 3_600]),
     )
     workload = Workload(

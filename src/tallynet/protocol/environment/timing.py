@@ -22,7 +22,7 @@ _ASCENDING_SEQUENCES = (
     # A sum is recorded before a backup stores it again.
     ("checkpoint_delay", "job_timeout"),
     # An abort follows several polls.
-    ("poll_interval", "cell_abort_timeout", "abort_timeout"),
+    ("poll_interval", "abort_timeout"),
     # A silent subtree counts as reachable until its peers have had time to change parents.
     ("heartbeat_interval", "failover_timeout"),
 )
@@ -79,8 +79,6 @@ class Timing:
     measurement_interval_seconds: float = 3_600.0
     # How long a holder must be absent before its fragments of retained rounds are recreated.
     repair_delay_seconds: float = 600.0
-    # Repair repeats one of its failed searches at this interval.
-    repair_interval_seconds: float = 2.0
 
     def __post_init__(self) -> None:
         for names in _ASCENDING_SEQUENCES:
@@ -112,14 +110,9 @@ class Timing:
         return self.ping_timeout_seconds
 
     @property
-    def dial_timeout_seconds(self) -> float:
-        """An outbound-only voter dials a leader that has started or restarted within this time."""
-        return self.ping_timeout_seconds + self.ping_interval_seconds
-
-    @property
     def outage_timeout_seconds(self) -> float:
         """How long an absent peer is expected back: an outage of 6 s, and 3 s for a new dial."""
-        return 1.5 * self.dial_timeout_seconds
+        return 1.5 * (self.ping_interval_seconds + self.ping_timeout_seconds)
 
     @property
     def max_request_gap_seconds(self) -> float:
@@ -130,8 +123,3 @@ class Timing:
     def failover_timeout_seconds(self) -> float:
         """How long a backup needs to take over a role and to report."""
         return 2 * self.takeover_delay_seconds
-
-    @property
-    def cell_abort_timeout_seconds(self) -> float:
-        """The abort timeout for a cell that cannot commit, unless voters are returning."""
-        return self.abort_timeout_seconds / 2

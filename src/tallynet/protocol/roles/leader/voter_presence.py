@@ -37,8 +37,10 @@ class VoterPresence:
         self._outbox = environment.outbox
         self._settings = environment.identity.settings
         self._timing = timing = environment.identity.timing
-        # An idle voter finds that its connection is broken at its next heartbeat, and then dials.
-        self._redial_seconds = timing.heartbeat_interval_seconds + timing.dial_timeout_seconds
+        # A voter dials once its failure detector has found that its connection is broken. An idle
+        # one starts to look at its next heartbeat.
+        self._dial_seconds = timing.ping_interval_seconds + timing.ping_timeout_seconds
+        self._redial_seconds = timing.heartbeat_interval_seconds + self._dial_seconds
         self._incumbents = environment.incumbents
         self._detector = detector
         self._epoch = epoch
@@ -185,7 +187,7 @@ class VoterPresence:
         """The voters pass over a leader that refuses connections, once they have pinged it."""
         absent = self.absent | self._detector.refusing
         is_dialled = self._index in self._cell.list_connected_leaders(self._epoch.height, absent)
-        seconds = self._timing.dial_timeout_seconds
+        seconds = self._dial_seconds
         if self._index not in self._connected_leaders:
             seconds = self._redial_seconds  # a power loss resets no connection
         elif self._is_restarted:  # `is_vote_expected` allows for the voters without a lease

@@ -126,7 +126,7 @@ class Backfill(ABC):
         self._end_transfer(number)
         if is_fetched:
             return
-        self._retry_time = self._clock.now + self._timing.repair_interval_seconds
+        self._retry_time = self._clock.now + self._timing.retry_delay_seconds
         if was_lost:  # a source that falls silent has answered before
             self._lost[number] = None
         elif is_absence_proven(silent, self._get_required_sources()):

@@ -89,7 +89,7 @@ class AbortPolicy:
             timeout = self._timing.failover_timeout_seconds
         # A cell's report lags behind a heal, but then some leader reports returned voters.
         elif abort.cause is AbortCause.BLOCKED_CELL and not self._supervisor.returned_count:
-            timeout = self._timing.cell_abort_timeout_seconds
+            timeout /= 2
         elif abort.cause is AbortCause.LOST_LABELS:  # each running phone has connected by then
             timeout = 2 * self._timing.heartbeat_interval_seconds
         is_due = self._polls.check_timeout(fleet.reachable, timeout)

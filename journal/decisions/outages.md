@@ -1,0 +1,43 @@
+# Finding an outage once
+
+## Problem
+
+A killed process resets its connections, so every peer finds out in a round trip. A peer that loses its signal costs 6 s, at each peer that waits for it, and those waits
+follow each other. With 30% lost, `mass_dropout` at 1,000 simulated peers took 9.0, 11.9 and 7.0 s if they were killed, and 17.2, 22.3 and 10.1 s if they were silent.
+Hedges do not help: they are off for large votes, and their budget treats much silence as an overload ([hedges](hedges.md)).
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Hedges without the budget | It has collapsed before. Not tried again. |
+| A shorter ping timeout | A thin link queues 2 s, and the timeout decides whether a cell closes without a voter. |
+| TCP's retransmission count | It tells a busy process from a lost link, but not a queue from one, and misses a paused process. Not built. |
+| Short timeouts once reports list a fifth of the peers | That would also apply after kills, where it gains nothing, and CPU time is shortest. Not built. |
+| **Short timeouts once some peer has seen a fifth of its servers fall silent, while the others answer promptly** | Chosen. |
+
+The evidence travels as the remaining seconds in each ping and pong, so it reaches just the peers that wait or are waited for. It is rounded down at each hop, and nothing
+renews it, so false suspicions cannot sustain it. Each server is tried once: one that is heard afterwards has the normal timeout again.
+
+An overload makes answers late, but they keep arriving, so the short timeout is at least twice the slowest recent answer. Thin servers are left out, since a fifth of the
+reference fleet queues a 3 s upload at the same instant.
+
+The new state `MISSING` exists so that no cell closes earlier: a group whose outage lasts 3 s keeps its votes.
+
+## Gain
+
+Simulated p99 of rounds 1 to 3 at 300 peers, in seconds, with only this change between the columns:
+
+| silent | before | after |
+| --- | --- | --- |
+| seed 1 | 16.0, 18.5, 5.9 | 13.2, 13.3, 7.1 |
+| seed 2 | 16.8, 22.0, 6.0 | 13.8, 21.2, 6.1 |
+
+No running server became `MISSING` in either run. In one run of 250 real peers, on a machine with a load of 80 to 160 on 32 cores, no peer found an outage before a fault.
+
+## What was wrong at first
+
+- **The attempt after an abort** had no outage: with small cells no peer watches 8 servers, and each waited again for peers that the decision listed as absent. That was
+  [hang-133](../bugs/hang-133-slow-round-of-a-bare-quorum.md). Such peers now get the short timeout, but only if they are a fifth of the fleet: in `live_fleet`, most absent peers are back, and a slow handshake must not cost them a role.
+- **Absent peers started new outages,** whenever repair looked for them. They no longer count.
+- **A test of redirections failed,** since the leader found a partition 3 s earlier. It sent one request less during it, and every second request moves fragments. The count now restarts when holders return.

@@ -1,0 +1,50 @@
+# Half of the timeouts, one health record and one request
+
+## Counting
+
+The count is that of the fields and properties of `Timing` whose names end in `_seconds`. It gives 56 at `c73fe01`, as the review of that commit did, and 59 before
+this change. It is now 28, and a test holds `docs/protocol.md`, the code and that limit together.
+
+The count omits constants in other modules: about 35 batching delays, pacing intervals, cost estimates and caps, such as `ORDER_LEASE_SECONDS`. They were not reduced.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Delete the properties, and multiply at the call site | Rejected: the same number of timeouts, but without names. |
+| Merge every pair with the same value | Rejected: the write timeout and the longest retry delay are both 8 s, and have nothing to do with each other. |
+| **One name for each kind of wait** | Chosen. 22 names were equal to the one that replaces them. |
+
+These values changed:
+
+| wait | before, s | now | s |
+| --- | ---: | --- | ---: |
+| the bootstrap, for absent peers | 10 | `outage_timeout` | 9 |
+| a silent subtree counts as reachable | 25 | `failover_timeout` | 30 |
+| reports of a minority hold up a tally | 40 | `failover_timeout` | 30 |
+| a checkpoint waits for uploads | 1 | `batch_interval` | 0.9 |
+
+The write timeout was merged into `outage_timeout` at first. That weakened a documented guarantee by a second, and was reverted. So was an abort of a
+blocked cell after `ping_timeout`, since a fault test requires half of `abort_timeout`. That one is now halved at its call site, which only hides its name.
+
+Three more names became expressions of what they consist of. A voter dials within a ping interval plus a ping timeout, or a heartbeat interval later. Leases are requested
+until the pings back off. Two merges stretch a meaning: a watch lasts one `ping_interval`, and the request to move fragments is first repeated after `demand_lease`.
+
+## The health record
+
+The detector and its three helpers kept about 17 sets and dictionaries by peer. They are now the fields of `PeerHealth`, and the states have one table. Lag and a failed
+path check are *not* states. They decide whether a message counts, and a lagging peer that no one waits for is never suspected. As states they would have tripled the table.
+
+The detector's methods kept their names, so that the roles could be reworked at the same time. Two rules are new. A substitute is pinged when it is chosen, and not 2 s
+later. And the candidates behind a late substitute are pinged after half a hedge timeout, also for hedged requests. Three silent candidates now cost 2.5 hedge timeouts
+in place of 3, and any further ones in the same batch nothing. Pinging the backups as soon as the first candidate is overdue would save another half, but costs three
+handshakes for each watcher of each peer that drops out.
+
+## The request
+
+`Fetch`, `Refusals`, the rebuild of a vote, the search for a blob and the collector of vote ids each had passes over sources, with four different pauses and two rules for
+who is silent. `Request` has one of each. A first design took callbacks for the candidates and the message. Most callers build either from state that changes on each tick,
+and several send to a second peer too, so the request only *returns* the recipients.
+
+A growing pause alone would have slowed the recovery after a heal, where `Fetch` and the rebuild had a constant 2 s. So the silent sources stay watched during the pause, and
+one that returns is asked at once.
