@@ -180,3 +180,43 @@ def test_share_outside_the_cell_is_refused(share):
     upload = Upload(simulation.chain.epoch.height, bytes(20), [b""], share=share)
     with pytest.raises(RemoteProtocolError, match="does not fit cell 0"):
         deliver_message(simulation, VOTER, 1, upload)
+
+
+def measure_admission(simulation):
+    start_time = simulation.scheduler.now
+    admit_votes(simulation, [VOTER])
+    return simulation.scheduler.now - start_time
+
+
+def test_last_vote_waits_for_no_suspicion_of_silent_holders():
+    simulation = start_second_round()
+    delegates, epoch = await_last_vote(simulation), simulation.chain.epoch
+    cell = epoch.layout.cells[0]
+    busy_peers = (*delegates, cell.get_first_leader(epoch.height))
+    simulation.cut_off_peers([peer for peer in cell.holders if peer not in busy_peers][-4:])
+
+    assert measure_admission(simulation) < FIXED_RATES.ping_interval_seconds
+    assert simulation.count_marks()[Mark.LAST_VOTE_HEDGED] == 1
+
+
+def test_last_vote_waits_for_no_suspicion_of_a_partner_that_has_started():
+    simulation = start_second_round()
+    first_delegate, partner = await_last_vote(simulation)
+
+    def drop_fragments(process, peer, frame):
+        if process.index == partner and peer != first_delegate:
+            frame[:] = [message for message in frame if type(message) is not StoreFragments]
+
+    simulation.hooks.on_send.insert(0, drop_fragments)
+    assert measure_admission(simulation) < FIXED_RATES.ping_interval_seconds
+    assert not simulation.count_marks()[Mark.SHARE_TAKEN_OVER]
+
+
+def test_late_holder_shares_its_own_dispersal():
+    simulation = start_second_round()
+    voter = simulation.chain.epoch.layout.cells[0].holders[-1]
+    admit_votes(simulation, set(range(PEER_COUNT)) - {voter})
+    simulation.scheduler.advance_time(VOTING_SECONDS)
+    counts = count_sent_messages(simulation)
+    admit_votes(simulation, [voter])
+    assert (counts[Upload], simulation.count_marks()[Mark.SHARE_TAKEN_OVER]) == (1, 0)

@@ -113,15 +113,21 @@ def iterate_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> It
 
 
 def list_late_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> list[int]:
-    """Return the holders that disperse a late vote sooner than `voter` would, fastest first."""
+    """Return the holders that can share the dispersal of a late vote, fastest first.
+
+    A holder is one of its own delegates, and the first among equally fast ones.
+    """
     get_rate, leader = layout.placement.get_rate, cell.get_first_leader(height)
-    member = layout.placement.registry.members[voter]
-    min_rate = 0 if needs_delegate(member, cell) else 2 * get_rate(voter)
     # `iterate_delegates` alternates between high-bandwidth holders and the others.
-    nearest = itertools.islice(
-        iterate_delegates(layout, cell, height, voter), 2 * STANDBY_CHOICE_COUNT
-    )
-    holders = (peer for peer in nearest if peer != leader and get_rate(peer) >= min_rate)
+    candidates = iterate_delegates(layout, cell, height, voter)
+    peers, min_rate = [*itertools.islice(candidates, 2 * STANDBY_CHOICE_COUNT)], get_rate(voter)
+    if voter in cell.rule.members:
+        peers.insert(0, voter)
+    elif needs_delegate(layout.placement.registry.members[voter], cell):
+        min_rate = 0
+    else:  # it can also disperse the vote alone
+        min_rate *= 2
+    holders = (p for p in dict.fromkeys(peers) if p != leader and get_rate(p) >= min_rate)
     return sorted(holders, key=lambda peer: -get_rate(peer).bit_length())[:STANDBY_CHOICE_COUNT]
 
 

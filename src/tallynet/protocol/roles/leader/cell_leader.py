@@ -201,6 +201,7 @@ class CellLeader:
 
     def handle_receipts(self, sender: int, receipts: Receipts) -> None:
         self._tracker.handle_receipts(sender, receipts)
+        self._clock.schedule_check(self._clock.now + self._detector.hedge_timeout_seconds)
         self._propose_entry()
 
     def handle_log_reply(self, sender: int, reply: CellReply) -> None:
@@ -272,6 +273,8 @@ class CellLeader:
         if proposed is not None and not is_blocked:
             if self._clock.check_deadline(self._redirection_time):
                 self._tracker.request_missing_fragments(proposed.admissions)
+                if self._store.allows_hedges and not missing - self._detector.suspected:
+                    self._tracker.hedge_last_votes(proposed.admissions)
             self._answer_claims()
             self._propose_entry()
             self._start_next_batch()

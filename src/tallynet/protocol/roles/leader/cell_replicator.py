@@ -200,10 +200,10 @@ class CellReplicator:
             added |= self.committed.apply_entry(entry)
         self._applied_length = leader.commit_length
         self._ballots.reset_backoff()
+        self._on_commit(added)  # the round waits for its report
         if self.committed.is_closed:
             closed = CellClosed(
                 self._height, leader.commit_length, leader.get_digest(leader.commit_length)
             )
             for holder in self._cell.holders:
                 self._outbox.send_message(holder, closed)
-        self._on_commit(added)

@@ -20,6 +20,8 @@ from tallynet.protocol.records.cell_log import Admissions, VoteId, combine_vote_
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 PROGRESS_STEP_COUNT = 8
+# If more holders lack a vote, the cause is more likely one of its delegates than their silence.
+MAX_SILENT_HOLDER_PERCENT = 25
 
 
 @dataclass(slots=True)
@@ -29,6 +31,7 @@ class _Receipts:
     extra_indices: dict[int, int] = field(default_factory=dict)
     progress_time: float = 0.0
     stall_count: int = 0
+    is_hedged: bool = False
 
 
 class DispersalTracker:
@@ -192,6 +195,35 @@ class DispersalTracker:
             request = DispersalRequest(self._height, voter, vote_id, placements, self._unreachable)
             self._outbox.send_message(announcer, request)
             self.request_time = self._clock.now
+
+    def hedge_last_votes(self, admitted: Admissions) -> None:
+        """Ask once for the fragments that the cell's last votes lack, long before any suspicion.
+
+        Call it only when no other vote is expected. Holders then report each fragment unasked.
+        """
+        holders, pending = self._cell.holders, self.list_pending_voters(admitted)
+        votes = [(voter, *self.uncommitted[voter]) for voter in pending]
+        counts = (
+            self._receipts[voter, vote_id].own_bitmap.bit_count() for voter, vote_id, _ in votes
+        )
+        if min(counts, default=0) < self._cell.slice_count:  # an upload is still in transit
+            return
+        timeout = self._detector.hedge_timeout_seconds + self._detector.delays.find_max_delay(
+            holders
+        )
+        if not self._clock.check_deadline(self.progress_time + timeout):
+            return
+        for voter, vote_id, announcer in votes:
+            if (receipts := self._receipts[voter, vote_id]).is_hedged or self._check_vote(voter):
+                continue
+            receipts.is_hedged, bitmap = True, self._get_durable_bitmap(receipts)
+            placements = {i: h for i, h in self._placements.items() if not bitmap >> i & 1}
+            if 100 * len(placements) <= MAX_SILENT_HOLDER_PERCENT * len(holders):
+                placements |= self._find_other_holders(receipts, placements)
+            self._outbox.count_mark(Mark.LAST_VOTE_HEDGED)
+            request = DispersalRequest(self._height, voter, vote_id, placements, self._unreachable)
+            self._outbox.send_message(announcer, request)
+            self._outbox.send_trailer(announcer)
 
     def _find_other_holders(self, receipts: _Receipts, indices: Iterable[int]) -> FragmentHolders:
         """Move the fragments `indices` to holders that the disperser is known to reach."""

@@ -69,6 +69,8 @@ class LateDelegates:
         """Call it on every check while this peer has no vote."""
         for delegate in self.list_delegates():
             session = self._detector.get_session(delegate)
+            if delegate == self._index:
+                continue
             if (delegate, session) in self._prepared or len(
                 self._prepared
             ) >= MAX_PREPARATION_COUNT:

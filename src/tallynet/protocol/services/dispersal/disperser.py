@@ -51,7 +51,6 @@ class _Takeover(NamedTuple):
     time: float
     partner: int
     dispersal: Dispersal
-    indices: list[int]  # of the partner's fragments
 
 
 @lru_cache(maxsize=2)
@@ -233,7 +232,8 @@ class Disperser:
                 dispersal, fragment_index, holder
             ):
                 self._outbox.count_mark(Mark.FRAGMENT_REDIRECTED)
-            elif is_settled:
+            elif is_settled or fragment_index in dispersal.unsent_indices:
+                dispersal.unsent_indices.discard(fragment_index)
                 self._outbox.count_mark(Mark.FRAGMENT_SENT_AGAIN)
                 self._sender.queue_fragment(dispersal, fragment_index, holder)
         self.check_timeouts()
@@ -272,9 +272,9 @@ class Disperser:
         first_indices = holders.index(share.partner), holders.index(self._index)
         indices = dict.fromkeys([*first_indices, *range(share.start, share.stop)])
         self._queue_fragments(dispersal, indices.keys())
-        other_indices = [index for index in range(len(holders)) if index not in indices]
+        dispersal.unsent_indices = set(range(len(holders))).difference(indices)
         time = self._clock.now + delay_seconds
-        self._takeovers.append(_Takeover(time, share.partner, dispersal, other_indices))
+        self._takeovers.append(_Takeover(time, share.partner, dispersal))
 
     def _check_takeovers(self) -> None:
         takeovers, self._takeovers = self._takeovers, []
@@ -283,7 +283,8 @@ class Disperser:
                 continue
             if item.partner in self._detector.suspected or self._clock.check_deadline(item.time):
                 self._outbox.count_mark(Mark.SHARE_TAKEN_OVER)
-                self._queue_fragments(item.dispersal, item.indices)
+                self._queue_fragments(item.dispersal, sorted(item.dispersal.unsent_indices))
+                item.dispersal.unsent_indices.clear()
             else:
                 self._takeovers.append(item)
 

@@ -36,6 +36,7 @@ class Dispersal:
     vote_id: VoteId
     fragments: list[bytes]
     is_late: bool = False  # the round probably waits for it
+    unsent_indices: set[int] = field(default_factory=set)  # those that are left to its partner
     queued_count: int = 0
     sent_time: float = -math.inf  # when its last fragment has left the uplink, by the hint
     copies: set[tuple[int, int]] = field(default_factory=set)  # (fragment index, other holder)
