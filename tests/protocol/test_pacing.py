@@ -27,6 +27,7 @@ def disperse_vote(uplink_kbps, slice_bytes):
         codec,
         UploadBases(parts.environment, parts.history),
         lambda *_: None,
+        lambda: True,
     )
     disperser.disperse_vote(0, bytes(8), [bytes(slice_bytes)] * cell.slice_count)
     times, idle_time = [], 0.0

@@ -133,6 +133,7 @@ class Attempt:
             height_state.codec,
             bases,
             height_state.reconstruction.add_vote,
+            lambda: self.holder.needs_replicas,
         )
         late_delegates = LateDelegates(
             environment, detector, disk, history, services.labels, cell, height_state.codec, bases

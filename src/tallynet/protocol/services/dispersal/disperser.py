@@ -1,8 +1,9 @@
 """Adds parity to votes, and sends one fragment of each to each holder of the cell.
 
-The fragment of an absent holder also goes to a substitute, and each slice to its standby. When a
-whole cell votes at once, votes are batched instead, and standbys get nothing: the links are busy,
-and the round is too short for a loss to be likely.
+The fragment of an absent holder also goes to a substitute. Each slice also goes to its standby,
+except early in a voting whose counts are streamed. When a whole cell votes at once, votes are
+batched instead, and standbys get nothing: the links are busy, and the round is too short for a loss
+to be likely.
 
 Two delegates get each late vote. Each sends a share of the fragments, and also the other share
 unless it soon hears from its *partner*. See journal/decisions/late-votes.md.
@@ -63,12 +64,12 @@ def _list_substitutes(cell: Cell, absent: PeerSet) -> list[tuple[int, int]]:
 
 
 @lru_cache(maxsize=2)
-def _list_replicas(cell: Cell, absent: PeerSet) -> list[tuple[int, int]]:
-    """Return each (slice index, holder) by which every slice is on two holders that are present."""
+def _list_replicas(cell: Cell, absent: PeerSet, count: int) -> list[tuple[int, int]]:
+    """Return each (slice index, holder) by which every slice is on `count` present holders."""
     return [
         (index, holder)
         for index in range(cell.slice_count)
-        for holder in cell.list_slice_holders(index, absent)
+        for holder in cell.list_slice_holders(index, absent)[:count]
         if holder != cell.holders[index]
     ]
 
@@ -83,6 +84,7 @@ class Disperser:
         codec: VectorCodec,
         bases: UploadBases,
         on_vote: Callable[[int, VoteId, list[bytes]], None],
+        needs_replicas: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -90,6 +92,7 @@ class Disperser:
         self._timing = environment.identity.timing
         self._detector = detector
         self._on_vote = on_vote
+        self._needs_replicas = needs_replicas
         self._epoch = epoch
         self._cell = cell
         self._codec = codec
@@ -300,5 +303,6 @@ class Disperser:
         is_burst = self._clock.now <= self._burst_end_time + self._timing.tick_interval_seconds
         is_small = is_replicated(len(dispersal.fragments[-1]), cell.slice_count)
         if len(cell.holders) - 1 in indices and is_small and not is_burst:
-            for index, holder in _list_replicas(cell, absent):
+            count = 2 if dispersal.is_late or self._needs_replicas() else 1
+            for index, holder in _list_replicas(cell, absent, count):
                 sender.queue_copy(dispersal, index, holder, is_replica=True)
