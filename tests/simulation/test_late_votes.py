@@ -174,10 +174,9 @@ def test_base_that_was_sent_ahead_expires():
     assert count_bases() == 0
 
 
-@pytest.mark.parametrize("share", [Share(VOTER, 0, 1), Share(0, 2, 1), Share(0, 0, PEER_COUNT)])
-def test_share_outside_the_cell_is_refused(share):
+def test_partner_that_is_no_holder_is_refused():
     simulation = start_second_round()
-    upload = Upload(simulation.chain.epoch.height, bytes(20), [b""], share=share)
+    upload = Upload(simulation.chain.epoch.height, bytes(20), [b""], share=Share(VOTER, True, 0))
     with pytest.raises(RemoteProtocolError, match="does not fit cell 0"):
         deliver_message(simulation, VOTER, 1, upload)
 

@@ -27,6 +27,7 @@ from tallynet.tally.changes import (
 )
 from tallynet.tally.delta import decode_delta, encode_delta
 from tallynet.tally.delta_counting import SliceBuffer
+from tallynet.tally.envelope import split_envelope
 from tallynet.tally.histogram import Tally
 from tallynet.tally.packing import compute_packed_size, pack_bits, unpack_bits
 from tallynet.tally.reference import ClassRanking
@@ -125,9 +126,9 @@ class VectorCodec:
         return SliceBuffer(self.get_reference_labels(start, stop), start, self.ranking)
 
     def buffer_slices(self, buffer: SliceBuffer, slices: Sequence[bytes]) -> None:
-        """Add one slice of each voter. If any is invalid, add none and raise DecodeError."""
+        """Add a slice or envelope of each voter. If one is invalid, add none: raise DecodeError."""
         row_count, messages, vectors = buffer.stop - buffer.start, [], []
-        for payload in slices:
+        for payload, _ in map(split_envelope, slices):
             if self._is_packed(payload, row_count, _Mode.DELTA):
                 vectors.append(self._unpack_part(payload, row_count))
             else:

@@ -74,11 +74,11 @@ class UploadBase(AttemptMessage, tag=131):
 
 
 class Share(NamedTuple):
-    """The fragments `start` to `stop` - 1. The other delegate, `partner`, sends the rest."""
+    """The receiver sends the first or the last fragments, and the delegate `partner` the rest."""
 
     partner: PeerIndex
-    start: Natural
-    stop: Natural
+    is_first: bool
+    lead_milliseconds: Annotated[int, Meta(ge=0, le=60_000)]  # of the first delegate's upload
 
 
 class Upload(AttemptMessage, tag=13):

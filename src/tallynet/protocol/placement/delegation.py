@@ -5,6 +5,7 @@ cost more than its data. A *delegate* with a fast link therefore collects severa
 each holder one message for all of them. See journal/decisions/dispersal.md.
 """
 
+import bisect
 import heapq
 import itertools
 from collections import Counter
@@ -132,20 +133,18 @@ def list_late_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> 
 
 
 def count_first_share(
-    placement: Placement,
-    cell: Cell,
-    delegates: Sequence[int],
-    fragment_bytes: int,
-    lead_seconds: float,
+    placement: Placement, delegates: Sequence[int], fragments: Sequence[bytes], lead_seconds: float
 ) -> int:
-    """Return how many fragments the first of two `delegates` sends, so that both end together.
+    """Return how many `fragments` the first of two `delegates` sends, so that both end together.
 
     It starts `lead_seconds` before the second, and always sends the slices.
     """
-    kilobits = (fragment_bytes + PACKET_OVERHEAD_BYTES) * 8 / 1000
-    first_seconds, second_seconds = (kilobits / placement.get_rate(peer) for peer in delegates)
-    count = (lead_seconds + len(cell.holders) * second_seconds) / (first_seconds + second_seconds)
-    return min(max(cell.slice_count, round(count)), len(cell.holders))
+    offsets = list(itertools.accumulate(len(item) + PACKET_OVERHEAD_BYTES for item in fragments))
+    first_rate, second_rate = (placement.get_rate(peer) * 1000 / 8 for peer in delegates)
+    byte_count = (
+        (offsets[-1] + lead_seconds * second_rate) * first_rate / (first_rate + second_rate)
+    )
+    return max(placement.slice_count, bisect.bisect(offsets, byte_count))
 
 
 def _replace_delegates(

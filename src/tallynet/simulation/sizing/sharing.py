@@ -10,9 +10,9 @@ from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.placement import delegation
 from tallynet.protocol.replication import acceptor_rows, acceptors
 from tallynet.protocol.roles.proposer import rebalance
-from tallynet.protocol.services.dispersal import disperser, upload_bases
+from tallynet.protocol.services.dispersal import upload_bases
 from tallynet.protocol.services.routing.chunked_request import ChunkedRequest
-from tallynet.protocol.services.tallying import reconstruction
+from tallynet.tally import vote_fragments
 from tallynet.tally.codec import VectorCodec
 
 
@@ -41,7 +41,7 @@ _REPEATED_CALLS: tuple[_Target, ...] = (
     ((VectorCodec,), "decode_labels", _build_value_key),
     ((upload_bases,), "encode_revision", lambda codec, vector, base: (codec, id(vector), id(base))),
     ((upload_bases,), "decode_revision", lambda codec, payload, base: (codec, payload, id(base))),
-    ((disperser, reconstruction), "encode_fragments", lambda slices, count: (count, *slices)),
+    ((vote_fragments,), "encode_fragments", lambda slices, count: (count, *slices)),
     ((labels, vote_slices, upload_bases), "compute_vector_digest", id),
     ((acceptors,), "decode_proposal", _build_value_key),
     ((acceptor_rows, labels), "encode_value", _build_value_key),

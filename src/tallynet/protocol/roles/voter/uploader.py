@@ -18,7 +18,6 @@ from tallynet.protocol.messages.dispersal import (
     UploadRequest,
 )
 from tallynet.protocol.placement.delegation import (
-    count_first_share,
     is_replicated,
     is_worth_batching,
     iterate_delegates,
@@ -193,13 +192,9 @@ class Uploader:
         if is_shared and seconds < self._detector.hedge_timeout_seconds:
             copy = self._encode_upload(pair[1], full_upload, vector)
             seconds = estimate_upload_seconds(self._member, copy.byte_count)
-            fragment_bytes = max(map(len, full_upload.slices))
-            count = count_first_share(
-                self._layout.placement, self._cell, pair, fragment_bytes, seconds
-            )
-            share = Share(delegate, count, len(self._cell.holders))
-            self._outbox.send_message(delegate, replace(upload, share=Share(pair[1], 0, count)))
-            self._outbox.send_message(pair[1], replace(copy, share=share))
+            lead = round(1000 * min(seconds, MAX_PING_DELAY_SECONDS))
+            self._outbox.send_message(delegate, replace(upload, share=Share(pair[1], True, lead)))
+            self._outbox.send_message(pair[1], replace(copy, share=Share(delegate, False, lead)))
         else:
             self._outbox.send_message(delegate, upload)
         for peer in pair:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
-from tallynet.protocol.chain.vote_slices import decode_vote
+from tallynet.protocol.chain.vote_slices import build_fragments, decode_vote
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
@@ -30,19 +30,19 @@ from tallynet.protocol.messages.dispersal import (
 )
 from tallynet.protocol.messages.gateway import PhoneUpload
 from tallynet.protocol.placement.delegation import (
+    count_first_share,
     get_delegates,
     is_replicated,
     is_worth_batching,
     uses_bases,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.placement import estimate_upload_seconds
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.dispersal.fragment_sender import Dispersal, FragmentSender
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.erasure import encode_fragments
+from tallynet.tally.vector import Vector
 
 # A delegate waits this share of its hedge timeout, about one round trip, for its partner to start.
 TAKEOVER_TIMEOUT_SHARE = 1 / 3
@@ -138,31 +138,50 @@ class Disperser:
                 self._queue_batch()
                 self.check_timeouts()
 
-    def disperse_vote(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> None:
-        self._batch.append(self._create_dispersal(voter, vote_id, slices))
-        if not (self._expected_voters and is_worth_batching(slices)):
-            self._queue_batch()
+    def disperse_vote(
+        self,
+        voter: int,
+        vote_id: VoteId,
+        slices: list[bytes],
+        vector: Vector | None = None,
+        share: Share | None = None,
+    ) -> None:
+        self._record_voting()
+        fragments = build_fragments(self._codec, self._cell, vote_id, slices, vector)
+        if voter != self._index:  # its own vote is on its disk, and has not been checked
+            self._on_vote(voter, vote_id, fragments)
+        dispersal = self._dispersals[voter] = Dispersal(
+            voter, vote_id, fragments, is_late=share is not None
+        )
+        self._expected_voters.discard(voter)
+        if share is not None:
+            self._start_share(dispersal, share)
+        else:
+            self._batch.append(dispersal)
+            if not (self._expected_voters and is_worth_batching(slices)):
+                self._queue_batch()
         self.check_timeouts()
 
     def handle_upload(self, sender: int, upload: Upload) -> None:
         if (previous := self._dispersals.get(sender)) is not None and self._is_queued(previous):
             return  # this bounds the queue; the leader asks for a vote that does not arrive
-        if (share := upload.share) is not None:
-            self._check_share(share)
-        decode = self._decode_full_upload if upload.base_id is None else self._decode_revision
-        if (slices := decode(sender, upload)) is None:
-            return
-        if share is None:
-            self.disperse_vote(sender, upload.vote_id, slices)
-            return
-        dispersal = self._create_dispersal(sender, upload.vote_id, slices)
-        dispersal.is_late = True
-        delay = TAKEOVER_TIMEOUT_SHARE * self._detector.hedge_timeout_seconds
-        if not share.start:  # the partner's copy follows this one
+        holders, share = self._cell.rule.members, upload.share
+        if share is not None and not (share.partner in holders and self._index in holders):
+            raise RemoteProtocolError(f"{share} does not fit cell {self._cell.index}")
+        if len(upload.slices) not in (1, self._cell.slice_count):
+            raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
+        slices, vector = upload.slices, None
+        if sender != self._index:
+            if (vector := self._decode_upload(sender, upload)) is None:
+                return
             member = self._epoch.registry.members[sender]
-            delay += estimate_upload_seconds(member, upload.byte_count)
-        self._start_share(dispersal, share, delay)
-        self.check_timeouts()
+            if uses_bases(member, self._cell):
+                route = (sender, self._index)
+                self._bases.add_base(route, self._epoch.height, upload.vote_id, vector)
+            # The parity of an intermittent voter's own encoding might not match another one.
+            if member.is_intermittent or upload.base_id or len(slices) != self._cell.slice_count:
+                slices = self._codec.encode_slices(vector, self._cell.slice_count)
+        self.disperse_vote(sender, upload.vote_id, slices, vector, share)
 
     def handle_base(self, sender: int, base: UploadBase) -> None:
         if not uses_bases(self._epoch.registry.members[sender], self._cell):
@@ -181,38 +200,19 @@ class Disperser:
             return
         self.disperse_vote(voter, vote_id, upload.slices)
 
-    def _check_share(self, share: Share) -> None:
-        holders = self._cell.rule.members
-        is_pair = share.partner in holders and self._index in holders
-        if not (is_pair and share.start <= share.stop <= len(holders)):
-            raise RemoteProtocolError(f"{share} does not fit cell {self._cell.index}")
-
-    def _decode_full_upload(self, sender: int, upload: Upload) -> list[bytes] | None:
-        if len(upload.slices) not in (1, self._cell.slice_count):
-            raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
-        slices = upload.slices
-        if sender != self._index:
-            # An admitted vote that no holder can count would cost the attempt.
+    def _decode_upload(self, sender: int, upload: Upload) -> Vector | None:
+        """An admitted vote that no holder can count would cost the attempt."""
+        if upload.base_id is None:
             if (vector := decode_vote(self._codec, upload.slices, upload.vote_id)) is None:
                 self._outbox.count_mark(Mark.UPLOAD_REFUSED)
-                return None
-            member = self._epoch.registry.members[sender]
-            # The parity of an intermittent voter's own encoding might not match another one.
-            if member.is_intermittent or len(slices) != self._cell.slice_count:
-                slices = self._codec.encode_slices(vector, self._cell.slice_count)
-            if uses_bases(member, self._cell):
-                route = (sender, self._index)
-                self._bases.add_base(route, self._epoch.height, upload.vote_id, vector)
-        return slices
-
-    def _decode_revision(self, sender: int, upload: Upload) -> list[bytes] | None:
-        route, height = (sender, self._index), self._epoch.height
-        if (vector := self._bases.decode_upload(route, self._codec, upload)) is None:
-            self._outbox.send_message(sender, UploadRequest(height))
-            return None
-        self._outbox.count_mark(Mark.DELTA_UPLOAD_DECODED)
-        self._bases.add_base(route, height, upload.vote_id, vector)
-        return self._codec.encode_slices(vector, self._cell.slice_count)
+            return vector
+        if (
+            vector := self._bases.decode_upload((sender, self._index), self._codec, upload)
+        ) is None:
+            self._outbox.send_message(sender, UploadRequest(self._epoch.height))
+        else:
+            self._outbox.count_mark(Mark.DELTA_UPLOAD_DECODED)
+        return vector
 
     def handle_request(self, sender: int, request: DispersalRequest) -> None:
         holders = self._cell.holders
@@ -248,15 +248,6 @@ class Disperser:
             self._check_takeovers()
         self._sender.check_timeouts()
 
-    def _create_dispersal(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> Dispersal:
-        self._record_voting()
-        if voter != self._index:  # its own vote is on its disk, and has not been checked
-            self._on_vote(voter, vote_id, slices)
-        dispersal = Dispersal(voter, vote_id, encode_fragments(slices, len(self._cell.holders)))
-        self._dispersals[voter] = dispersal
-        self._expected_voters.discard(voter)
-        return dispersal
-
     def _is_queued(self, dispersal: Dispersal) -> bool:
         return bool(dispersal.queued_count) or dispersal in self._batch
 
@@ -269,14 +260,18 @@ class Disperser:
         for dispersal in batch:
             self._queue_fragments(dispersal, range(len(self._cell.holders)))
 
-    def _start_share(self, dispersal: Dispersal, share: Share, delay_seconds: float) -> None:
+    def _start_share(self, dispersal: Dispersal, share: Share) -> None:
         """Send the partner's own fragment first: it shows that this peer sends its share."""
-        holders = self._cell.holders
-        first_indices = holders.index(share.partner), holders.index(self._index)
-        indices = dict.fromkeys([*first_indices, *range(share.start, share.stop)])
+        holders, lead_seconds = self._cell.holders, share.lead_milliseconds / 1000
+        pair = (self._index, share.partner) if share.is_first else (share.partner, self._index)
+        placement = self._epoch.layout.placement
+        count = count_first_share(placement, pair, dispersal.fragments, lead_seconds)
+        own_indices = range(count) if share.is_first else range(count, len(holders))
+        indices = dict.fromkeys([*map(holders.index, pair), *own_indices])
         self._queue_fragments(dispersal, indices.keys())
         dispersal.unsent_indices = set(range(len(holders))).difference(indices)
-        time = self._clock.now + delay_seconds
+        delay = TAKEOVER_TIMEOUT_SHARE * self._detector.hedge_timeout_seconds
+        time = self._clock.now + delay + share.is_first * lead_seconds
         self._takeovers.append(_Takeover(time, share.partner, dispersal))
 
     def _check_takeovers(self) -> None:
@@ -301,7 +296,7 @@ class Disperser:
             if index in indices:
                 sender.queue_copy(dispersal, index, holder)
         is_burst = self._clock.now <= self._burst_end_time + self._timing.tick_interval_seconds
-        is_small = is_replicated(len(dispersal.fragments[-1]), cell.slice_count)
+        is_small = is_replicated(max(map(len, dispersal.fragments)), cell.slice_count)
         if len(cell.holders) - 1 in indices and is_small and not is_burst:
             count = 2 if dispersal.is_late or self._needs_replicas() else 1
             for index, holder in _list_replicas(cell, absent, count):

@@ -10,8 +10,8 @@ from tallynet.protocol.records.cell_log import VoteId
 
 # A correct voter sends a further vector only after it has lost its disk, before any was admitted.
 MAX_VECTORS_PER_VOTER = 8
-# No slice is longer than its classes as int32 values, and the headers of the codec and the parity.
-_MAX_BYTES_PER_PROBE = 4
+# Neither a slice nor a shard is longer than its classes as int32 values, and some headers.
+_MAX_BYTES_PER_PROBE = 8
 _MAX_HEADER_BYTES = 256
 
 

@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.saved_vote import read_saved_vote
-from tallynet.protocol.chain.vote_slices import decode_vote, rebuild_slices
+from tallynet.protocol.chain.vote_slices import build_fragments, decode_vote, rebuild_slices
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -38,7 +38,8 @@ from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT, encode_fragments
+from tallynet.tally.envelope import split_envelope
+from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
 SPARE_FRAGMENT_COUNT = 4
 # One peer fetches at most this much for unfinished rebuilds, or one vote. Later ones wait.
@@ -52,6 +53,7 @@ class Rebuild:
     cell: Cell
     search: Request
     vote: tuple[VoteId, list[bytes]] | None = None  # the result, as its id and slices
+    encoded: list[bytes] | None = None  # the result's fragments, once they are needed
     has_reached_quorum: bool = False  # of the holders, at the last failure
     fragments: dict[int, bytes] = field(default_factory=dict)  # by index
     contributors: set[int] = field(default_factory=set)
@@ -97,9 +99,9 @@ class FragmentReconstruction:
     def is_finished(self) -> bool:
         return all(rebuild.vote is not None for rebuild in self._rebuilds.values())
 
-    def add_vote(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> None:
+    def add_vote(self, voter: int, vote_id: VoteId, fragments: list[bytes]) -> None:
         """Keep a vote that this peer disperses, so that it need not be rebuilt."""
-        self._dispersed[voter, vote_id] = slices
+        self._dispersed[voter, vote_id] = fragments
 
     def request_fragment(
         self, voter: int, vote_id: VoteId, fragment_index: int, unreachable: PeerSet
@@ -140,7 +142,9 @@ class FragmentReconstruction:
             cell = self._store.get_voter_cell(voter)
             rebuild = Rebuild(voter, vote_id, cell, Request(self._detector))
             self._rebuilds[voter, vote_id] = rebuild
-            slices = self._dispersed.get((voter, vote_id))
+            rebuild.encoded = self._dispersed.get((voter, vote_id))
+            envelopes = (rebuild.encoded or [])[: rebuild.cell.slice_count]
+            slices: list[bytes] | None = [split_envelope(item)[0] for item in envelopes]
             if not slices and voter == self._index:
                 slices = self._read_own_slices(rebuild.cell, vote_id)
             if slices:
@@ -213,6 +217,7 @@ class FragmentReconstruction:
         """Store all of the vote: most holders have no connection to its voter, and ask this one."""
         if (slices := self._convert_slices(rebuild.cell, rebuild.vote_id, saved_slices)) is None:
             return
+        slices = build_fragments(self._codec, rebuild.cell, rebuild.vote_id, slices)[: len(slices)]
         rebuild.fragments = dict(enumerate(slices))
         vote = (rebuild.voter, rebuild.vote_id)
         self._store.add_fragments([Fragment(*vote, *item) for item in enumerate(slices)])
@@ -324,7 +329,7 @@ class FragmentReconstruction:
     def _answer_requests(self, rebuild: Rebuild) -> None:
         if rebuild.vote is None or not rebuild.requests:
             return
-        fragments = _build_fragments(rebuild, [index for _, index in rebuild.requests])
+        fragments = self._select_fragments(rebuild, [index for _, index in rebuild.requests])
         for (peer, _), fragment in zip(rebuild.requests, fragments, strict=True):
             self._send_reply(peer, rebuild.voter, [fragment])
         rebuild.requests.clear()
@@ -335,10 +340,9 @@ class FragmentReconstruction:
             peer, FragmentsReply(*heights, voter, fragments, is_restored=True)
         )
 
-
-def _build_fragments(rebuild: Rebuild, indices: list[int]) -> list[Fragment]:
-    assert rebuild.vote is not None
-    vote_id, data = rebuild.vote
-    if (last_index := max(indices)) >= len(data):
-        data = encode_fragments(data, max(last_index + 1, len(rebuild.cell.holders)))
-    return [Fragment(rebuild.voter, vote_id, index, data[index]) for index in indices]
+    def _select_fragments(self, rebuild: Rebuild, indices: list[int]) -> list[Fragment]:
+        assert rebuild.vote is not None
+        vote_id, slices = rebuild.vote
+        if rebuild.encoded is None:
+            rebuild.encoded = build_fragments(self._codec, rebuild.cell, vote_id, slices)
+        return [Fragment(rebuild.voter, vote_id, i, rebuild.encoded[i]) for i in indices]
