@@ -66,3 +66,20 @@ of the cases with 63 (hypergeometric). Other options, all calculated and none bu
 | Parity for the tally in place of the votes | about 0.25 | The loss of one voter and one holder during a round would abort it. |
 
 The first three together give about 4.0 V. No option that keeps the promise reaches 3.75 V.
+
+## Where holders are scarce
+
+With 60% of the peers behind NAT, a cell has 106 holders and 26 slices. A `keyboard` vote of 16.4 KB then makes 70.8 KB of fragments, 16.4 KB of copies for standbys
+and 21 KB of headers and acknowledgements. That was half of a round's bytes. The options, calculated from the sizes of round 4:
+
+| option | fragments, KB | verdict |
+| --- | --- | --- |
+| 26 slices and their parity | 70.8 | |
+| 34 slices, which the fast holders can still count | 57.2 | It survives the loss of 30% of the peers that the registry suggests, but a quarter of the holders would no longer suffice. |
+| 50 slices | 41.4 | The same, and holders at 1 Mbit/s would count. |
+| Parity holders store half a slice each | 43.6 | Every count of fragments would become a sum of weights. |
+| **The compact form** | 53.5 | Any 26 fragments still rebuild the vote, and the layout is unchanged. |
+
+The vote as one slice has only 9.1 KB, since the probes of one context are spread over all slices. So the compact form takes the parity of that, and gives a slice's holder a shard
+too. It costs one more encoding at the disperser. It is tried only at three or more holders for each slice, and used only if it is shorter.
+A wrong guess was that more slices are the only lever.
