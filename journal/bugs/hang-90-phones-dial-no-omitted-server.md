@@ -12,3 +12,6 @@
   grow with the fleet. Tunnels do not help: they carry only the requests of a carry-over, and no phone connects to this server.
 - **Test:** `test_phones_dial_omitted_servers_that_rank_behind_their_backups` in `tests/simulation/test_tunnels.py`; its case of 12
   servers is expected to fail.
+- **Fixed for up to 128 outbound-only acceptors:** Each now pings up to 8 of *all* omitted servers, drawn at random, so the case of 12 servers is an ordinary test. Letting a fixed few
+  peers dial each omitted server would bound its fan-in in any fleet, but it must poll a quorum over those connections, so a few do not help. Larger fleets need a route
+  through another peer, which was not built.

@@ -254,7 +254,7 @@ def test_round_waits_for_no_vote_behind_a_slow_phone(uplink_kbps, holder, phone_
     [
         (5, 3, 4),
         (5, 4, 6),
-        pytest.param(12, 11, 16, marks=pytest.mark.xfail(strict=True, reason="hang-90")),
+        (12, 11, 16),
     ],
 )
 def test_phones_dial_omitted_servers_that_rank_behind_their_backups(

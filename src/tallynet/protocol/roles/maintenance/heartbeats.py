@@ -33,6 +33,8 @@ from tallynet.protocol.services.routing.blocked_proposers import MAX_BACKUP_PROP
 MAX_NAMED_PEER_COUNT = 32  # unreachable peers in a reply, which every phone receives
 # Of a phone's parent. The limit keeps the phones of a large fleet from all dialling one server.
 MAX_DIALLED_CANDIDATE_COUNT = 8
+# So many outbound-only acceptors can all dial one server: a cell's leader has as many connections.
+MAX_DIALLING_PEER_COUNT = 128
 
 
 class _Report(NamedTuple):
@@ -290,10 +292,15 @@ class Heartbeats:
         layout, member = self._history.epoch.layout, self._identity.certificate
         omitted = layout.absent & layout.fleet_rule.servers
         if omitted and not (member.is_dialable or member.is_intermittent):
-            candidates = dict.fromkeys(self._iterate_servers(served))
-            for peer in itertools.islice(candidates, MAX_DIALLED_CANDIDATE_COUNT):
+            for peer in self._list_dialled_candidates(served, omitted):
                 if peer in omitted:
                     self._detector.send_ping(peer)
+
+    def _list_dialled_candidates(self, served: _ServedNode, omitted: PeerSet) -> list[int]:
+        registry = self._history.epoch.registry
+        if len(registry.acceptors - registry.servers) <= MAX_DIALLING_PEER_COUNT:
+            return self._random.sample([*omitted], min(len(omitted), MAX_DIALLED_CANDIDATE_COUNT))
+        return list(dict.fromkeys(self._iterate_servers(served)))[:MAX_DIALLED_CANDIDATE_COUNT]
 
     def _send_heartbeat(self, served: _ServedNode, server: int | None) -> None:
         now, count = self._clock.now, self._count_subtree(served)
