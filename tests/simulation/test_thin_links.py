@@ -14,10 +14,6 @@ from tests.simulation.support import count_sent_messages, get_status, start_peer
 
 PEER_COUNT = 8
 VOTE_BYTES = 94_000
-# A simulated uplink has one unbounded queue for all connections, here 40 s long at a delegate.
-SHARED_QUEUE_MARK = pytest.mark.xfail(
-    strict=True, reason="hang-6: a peer is suspected if its pong waits behind data for other peers"
-)
 
 
 def test_round_on_thin_uplinks_repeats_no_transfer():
@@ -45,9 +41,7 @@ def start_thin_network(peer_count, server_count):
     return simulation
 
 
-@pytest.mark.parametrize(
-    ("peer_count", "server_count"), [(5, 5), (8, 8), pytest.param(12, 5, marks=SHARED_QUEUE_MARK)]
-)
+@pytest.mark.parametrize(("peer_count", "server_count"), [(5, 5), (8, 8), (12, 5)])
 def test_thin_uplinks_carry_each_fragment_once_and_keep_their_quorum(peer_count, server_count):
     simulation, peers = start_thin_network(peer_count, server_count), range(peer_count)
     copy_counts = Counter()

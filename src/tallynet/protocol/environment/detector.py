@@ -35,7 +35,8 @@ from tallynet.protocol.environment.outage import MIN_SILENT_COUNT, Outage
 from tallynet.protocol.environment.path_checks import PADDING, repeat_path_check, start_path_check
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.environment.round_trips import RoundTrips
-from tallynet.protocol.environment.transfer_delays import TransferDelays
+from tallynet.protocol.environment.transfer_delays import DELAY_MULTIPLE, TransferDelays
+from tallynet.protocol.environment.uplink_probe import PROBE_REQUEST_ID, UplinkProbe
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.links import Ping, Pong
 
@@ -79,6 +80,7 @@ class FailureDetector:
         self.environment = environment
         self._table = table = HealthTable()
         self.delays = TransferDelays(self._clock, table, self._index, estimate_queue_seconds)
+        self.uplink = UplinkProbe(environment, self.delays, get_height)
         self._watches: dict[int, _Watch] = {}
         self._round_trips = RoundTrips(self._timing)
         self._outage = Outage(self._clock, self._timing)
@@ -341,7 +343,9 @@ class FailureDetector:
         self.delays.record_ping()
         request_id = None if ping.payload is None else ping.payload.request_id
         height, padding = self._get_height(), ping.padding and PADDING
-        overload_seconds = round(self.delays.own_overload_seconds)
+        overload_seconds = round(
+            max(self.delays.own_overload_seconds, DELAY_MULTIPLE * self.uplink.queue_seconds)
+        )
         own_state = not self._has_labels, overload_seconds, self._outage.remaining_seconds
         self._outbox.send_message(sender, Pong(height, request_id, padding, *own_state))
 
@@ -350,6 +354,8 @@ class FailureDetector:
         health = self._table.ensure_record(sender)
         self._lagging.record_message(health, message, self._has_labels)
         if type(message) is Pong:
+            if message.request_id == PROBE_REQUEST_ID:
+                self.uplink.handle_reply(sender)
             if message.padding:
                 health.path_check = health.path_check._replace(is_unanswered=False)
             if message.overload_seconds and self._is_server(sender):

@@ -140,3 +140,4 @@ class DispersalRequest(AttemptMessage, tag=17):
     vote_id: VoteId
     placements: FragmentHolders
     unreachable: PeerSet
+    is_hedge: bool = False  # the round waits, so other holders get even what may be in transit

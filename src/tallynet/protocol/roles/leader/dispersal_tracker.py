@@ -221,7 +221,9 @@ class DispersalTracker:
             if 100 * len(placements) <= MAX_SILENT_HOLDER_PERCENT * len(holders):
                 placements |= self._find_other_holders(receipts, placements)
             self._outbox.count_mark(Mark.LAST_VOTE_HEDGED)
-            request = DispersalRequest(self._height, voter, vote_id, placements, self._unreachable)
+            request = DispersalRequest(
+                self._height, voter, vote_id, placements, self._unreachable, is_hedge=True
+            )
             self._outbox.send_message(announcer, request)
             self._outbox.send_trailer(announcer)
 

@@ -226,11 +226,14 @@ class Disperser:
         is_settled = not self._is_queued(dispersal) and (
             self._clock.now >= dispersal.sent_time + delay
         )
+        is_hedged = request.is_hedge and not self._is_queued(dispersal)
         for fragment_index, holder in request.placements.items():
             if fragment_index >= len(holders) or holder not in self._cell.rule.members:
                 raise RemoteProtocolError(
                     f"fragment_index {fragment_index} or holder {holder} is not in the cell"
                 )
+            if not (is_settled or is_hedged or holders[fragment_index] in request.unreachable):
+                continue
             if holder != holders[fragment_index] and self._sender.queue_copy(
                 dispersal, fragment_index, holder
             ):

@@ -10,7 +10,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.placement.delegation import PACKET_OVERHEAD_BYTES, is_worth_batching
-from tallynet.protocol.placement.placement import MAX_KBPS, has_low_bandwidth
+from tallynet.protocol.placement.placement import LOW_BANDWIDTH_KBPS, MAX_KBPS, has_low_bandwidth
 from tallynet.protocol.records.cell_log import VoteId
 
 # Fragments go out over many connections at once, so TCP's congestion control does not limit their
@@ -115,9 +115,12 @@ class FragmentSender:
 
     def _send_fragments(self) -> None:
         now = self._clock.now
-        kbps = self._member.uplink_kbps
+        kbps: float = self._member.uplink_kbps
+        probe = None if kbps else self._detector.uplink
         # Left to TCP, the fragments would delay a thin uplink's receipts and pongs by minutes.
         is_thin = has_low_bandwidth(self._member)
+        if probe is not None and 0 < probe.kbps < LOW_BANDWIDTH_KBPS:
+            kbps, is_thin = probe.kbps / UPLINK_SHARE, True  # it is the rate of the messages
         max_bytes = INITIAL_WINDOW_BYTES if is_thin else MAX_MESSAGE_BYTES
         # A measurement of `MAX_KBPS` is only a lower bound.
         seconds_per_byte = 0 if kbps in (0, MAX_KBPS) else 8 / 1000 / UPLINK_SHARE / kbps
@@ -130,6 +133,8 @@ class FragmentSender:
         while (
             queue := self._queue or self._replica_queue
         ) and self._idle_time < now + burst_seconds:
+            if probe is not None and probe.check_first_message():
+                return
             holder, items = _take_message(queue, max_bytes)
             fragments = [Fragment(d.voter, d.vote_id, i, d.fragments[i]) for d, i in items]
             message = StoreFragments(self._height, fragments)
@@ -142,6 +147,8 @@ class FragmentSender:
                 session = self._detector.get_session(holder)
                 self._transmissions.append(_Transmission(expiry, holder, session, message))
             byte_count = PACKET_OVERHEAD_BYTES + sum(len(fragment.data) for fragment in fragments)
+            if probe and byte_count > INITIAL_WINDOW_BYTES and holder != self._member.index:
+                probe.add_message(holder, byte_count)
             paced_bytes = byte_count if is_thin else min(byte_count, INITIAL_WINDOW_BYTES)
             self._idle_time += paced_bytes * seconds_per_byte
             for dispersal, _ in items:
