@@ -14,7 +14,7 @@ from tests.protocol.support import PeerParts
 ROUND_TRIP_SECONDS = 0.08
 
 
-def disperse_vote(uplink_kbps, slice_bytes):
+def disperse_vote(uplink_kbps, slice_bytes, vote_count=1):
     """Return (send time, time at which it has left the uplink) for each message."""
     parts = PeerParts(uplink_kbps)
     settings, cell = parts.settings, parts.history.epoch.layout.cells[0]
@@ -29,7 +29,8 @@ def disperse_vote(uplink_kbps, slice_bytes):
         lambda *_: None,
         lambda: True,
     )
-    disperser.disperse_vote(0, bytes(8), [bytes(slice_bytes)] * cell.slice_count)
+    for voter in range(vote_count):
+        disperser.disperse_vote(voter, bytes(8), [bytes(slice_bytes)] * cell.slice_count)
     times, idle_time = [], 0.0
     while parts.clock.deadline < math.inf:
         parts.begin_check(parts.clock.deadline)
@@ -38,7 +39,7 @@ def disperse_vote(uplink_kbps, slice_bytes):
             seconds = len(encode_messages([message])) * 8 / 1000 / uplink_kbps
             idle_time = max(idle_time, parts.clock.now) + seconds
             times.append((parts.clock.now, idle_time))
-    assert len(times) == len(cell.holders) - 1
+    assert len(times) == len(cell.holders) - 1 or vote_count > 1
     return times
 
 
@@ -55,3 +56,9 @@ def test_small_vote_is_sent_in_one_step(uplink_kbps):
 
 def test_rate_that_is_only_a_lower_bound_paces_nothing():
     assert len({send_time for send_time, _ in disperse_vote(MAX_KBPS, slice_bytes=20_000)}) == 1
+
+
+def test_backlog_of_small_votes_queues_for_less_than_a_round_trip():
+    times = disperse_vote(5_000, slice_bytes=900, vote_count=90)
+    delays = [end_time - send_time for send_time, end_time in times if send_time > times[0][0] + 1]
+    assert max(delays) < ROUND_TRIP_SECONDS

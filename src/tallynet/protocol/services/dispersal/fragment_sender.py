@@ -19,12 +19,13 @@ from tallynet.protocol.records.cell_log import VoteId
 BURST_BYTES = 48_000
 BURST_SECONDS = 0.25
 # TCP repeats the last of several segments after two round trips (a tail loss probe), so large
-# fragments must not queue for longer than one. A short burst costs more wake-ups.
-LARGE_FRAGMENT_BURST_SECONDS = 0.05
+# fragments must not queue for longer than one. Nor must a backlog, or the voters would take their
+# delegate's late pongs for a failure, and upload again. A short burst costs more wake-ups.
+SHORT_BURST_SECONDS = 0.05
 # The share of the rate for messages. The rest is for the headers of further segments, and for the
 # acknowledgements and receipts of the fragments that arrive meanwhile.
 UPLINK_SHARE = 0.88
-# A connection sends only this much at once. TCP paces the rest of a longer message by itself.
+# A connection sends only this much at once. TCP paces the rest of a longer fragment by itself.
 INITIAL_WINDOW_BYTES = 14_600
 # The queue for a holder grows with the voters. A message ends with the fragment that reaches this.
 MAX_MESSAGE_BYTES = 2**20
@@ -121,11 +122,11 @@ class FragmentSender:
         is_thin = has_low_bandwidth(self._member)
         if probe is not None and 0 < probe.kbps < LOW_BANDWIDTH_KBPS:
             kbps, is_thin = probe.kbps / UPLINK_SHARE, True  # it is the rate of the messages
-        max_bytes = INITIAL_WINDOW_BYTES if is_thin else MAX_MESSAGE_BYTES
         # A measurement of `MAX_KBPS` is only a lower bound.
         seconds_per_byte = 0 if kbps in (0, MAX_KBPS) else 8 / 1000 / UPLINK_SHARE / kbps
-        burst_seconds = LARGE_FRAGMENT_BURST_SECONDS
-        if is_worth_batching(
+        max_bytes = INITIAL_WINDOW_BYTES if seconds_per_byte else MAX_MESSAGE_BYTES
+        burst_seconds = SHORT_BURST_SECONDS
+        if self._idle_time <= now and is_worth_batching(
             [d.fragments[i] for d, i in next(iter((self._queue or self._replica_queue).values()))]
         ):
             burst_seconds = max(BURST_SECONDS, BURST_BYTES * seconds_per_byte)
@@ -149,10 +150,10 @@ class FragmentSender:
             byte_count = PACKET_OVERHEAD_BYTES + sum(len(fragment.data) for fragment in fragments)
             if probe and byte_count > INITIAL_WINDOW_BYTES and holder != self._member.index:
                 probe.add_message(holder, byte_count)
-            paced_bytes = byte_count if is_thin else min(byte_count, INITIAL_WINDOW_BYTES)
-            self._idle_time += paced_bytes * seconds_per_byte
+            unpaced_bytes = 0 if is_thin else max(0, len(fragments[-1].data) - INITIAL_WINDOW_BYTES)
+            self._idle_time += (byte_count - unpaced_bytes) * seconds_per_byte
             for dispersal, _ in items:
                 dispersal.queued_count -= 1
                 dispersal.sent_time = self._idle_time
         if queue:
-            self._clock.schedule_check(self._idle_time - burst_seconds / 2)
+            self._clock.schedule_check(self._idle_time - SHORT_BURST_SECONDS / 2)
