@@ -186,6 +186,20 @@ def test_standby_parent_is_connected_to_the_children_and_shares_no_ancestor(peer
             assert find_top_node(standby) != find_top_node(parent)
 
 
+@pytest.mark.parametrize("absent_count", [0, 3])
+def test_every_holder_with_a_free_uplink_relays_if_servers_are_scarce(absent_count):
+    members = [Member(i, b"", "", 0, UPLINKS_KBPS[i % 10], 0, "", i < 50) for i in range(1_000)]
+    registry = Registry(tuple(members))
+    absent = list(build_layout(registry).ranked[:absent_count])
+    layout = build_layout(registry, absent)
+
+    child_counts = {p: len(layout.tree.get_child_nodes(layout.get_node(p))) for p in range(50)}
+    leader, proposer = layout.cells[0].get_first_leader(2), next(layout.iterate_proposers(2))
+    assert not any(child_counts[peer] for peer in (proposer, *(absent or [leader])))
+    copies_per_mbit = [1_000 * count / members[p].uplink_kbps for p, count in child_counts.items()]
+    assert sum(map(bool, copies_per_mbit)) >= 32 and max(copies_per_mbit) <= 14
+
+
 def test_fanout_grows_until_every_relay_is_fast():
     members = [
         Member(i, b"", "", 0, UPLINKS_KBPS[i % 10], 0, "", i % 50 < 20) for i in range(1_000)

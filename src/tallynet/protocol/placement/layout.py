@@ -26,11 +26,10 @@ from tallynet.protocol.placement.placement import (
     count_required_fragments,
     mix_integers,
 )
+from tallynet.protocol.placement.relay_rates import plan_relay_tree
 from tallynet.protocol.placement.relay_tree import (
     ROOT_NODE,
     RelayTree,
-    build_relay_tree,
-    round_rates,
 )
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
@@ -230,13 +229,12 @@ class Layout:
         self.cells = LazyCells(placement, self._is_available)
 
         self._relay_count = placement.relay_count
-        # Every relay waits for the root, so its fan-out does not follow a lack of servers.
-        self._max_top_count = min(placement.relay_fanout, 2 * settings.relay_fanout)
+        self._settings = settings
         # The first positions are the workers, which include the inner nodes of the relay tree.
         ranked = _swap_unavailable(
             placement.ranked_ordinals, placement.worker_count, self._is_available
         )
-        self._relay_ordinals = ranked[: self._relay_count].copy()
+        self._ranked_ordinals = ranked[: len(placement.ring_ordinals)].copy()  # as many as holders
         self._nodes = np.empty(len(members), np.int32)  # by ordinal
         self._nodes[ranked] = np.arange(len(members))
         # Unlike an array, a `memoryview` has elements of type `int`.
@@ -309,12 +307,8 @@ class Layout:
 
     @cached_property
     def tree(self) -> RelayTree:
-        placement, count = self.placement, self._relay_count
-        planned = round_rates(placement.list_rates(placement.ranked_ordinals[: len(self._workers)]))
-        actual = round_rates(placement.list_rates(self._relay_ordinals))
-        root_kbps = sum(proposers := planned[-PROPOSER_COUNT:]) // len(proposers)
-        return build_relay_tree(
-            len(self.ranked), self._max_top_count, root_kbps, planned[:count], actual
+        return plan_relay_tree(
+            self._settings, self.placement, self._ranked_ordinals, self._is_available
         )
 
     def get_node(self, peer: int) -> int | None:
@@ -330,7 +324,7 @@ class Layout:
 
     def iterate_node_candidates(self, node: int) -> Iterator[int]:
         yield self.ranked[node]
-        if node < self._relay_count:
+        if node < self.tree.inner_count:
             if (standby := self.tree.get_standby_node(node)) != node:
                 yield self.ranked[standby]
             substitutes = self._relay_substitutes

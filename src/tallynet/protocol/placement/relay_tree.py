@@ -6,9 +6,8 @@ turn, so every subtree has peers of each link class. No stored round depends on 
 journal/decisions/relay-tree.md.
 """
 
-import bisect
 import itertools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -40,9 +39,8 @@ class RelayTree:
         actual = np.minimum(planned, np.array(actual_kbps, np.int64))
         root_share = -(-node_count * root_kbps // (root_kbps + sum(planned_kbps)))
         top_limit = min(max_top_count, max(2, root_share))
-        self._level_starts = _split_levels(self.inner_count, top_limit)
+        starts = _split_levels(self.inner_count, top_limit)
         parents = np.full(node_count, ROOT_NODE, np.int64)
-        starts = self._level_starts
         for first, start, stop in zip(starts, starts[1:], starts[2:], strict=False):
             loads = np.zeros(start - first, np.int64)
             parents[start:stop] = first + _assign_children(
@@ -58,6 +56,10 @@ class RelayTree:
         self._child_offsets: list[int] = [0, *itertools.accumulate(child_counts.tolist())]
         # The time in which the busiest sender passes one byte to each of its children.
         self.seconds_per_byte = float((child_counts * 8 / 1000 / [root_kbps, *actual]).max())
+        self._standbys = dict(self._iterate_standbys(starts))
+        self._standby_duties: dict[int, list[int]] = {}
+        for node, standby in self._standbys.items():
+            self._standby_duties.setdefault(standby, []).append(node)
         self.list_subtree = lru_cache(maxsize=4 * max_top_count)(self._list_subtree)
 
     def check_node(self, node: int) -> None:
@@ -77,18 +79,16 @@ class RelayTree:
     def get_standby_node(self, node: int) -> int:
         """Return the inner node whose owner also connects to the children of inner node `node`.
 
-        It is a neighbor in the level, which has a similar rate and another parent.
+        It is the nearest relay of the level, which has a similar rate and another parent.
         """
-        level = self._get_level(node)
-        return node - 1 if node > level.start else min(node + 1, level[-1])
+        return self._standbys.get(node, node)
 
     def list_standby_children(self, node: int) -> list[int]:
         """Return the nodes of which `node` is the standby parent. The top level forms a ring."""
         top_count = self._child_offsets[1]
         children = [(node + 1) % top_count] if node < top_count else []
-        for other in range(max(0, node - 1), min(node + 2, self.inner_count)):
-            if self.get_standby_node(other) == node:
-                children += self.get_child_nodes(other)
+        for other in self._standby_duties.get(node, ()):
+            children += self.get_child_nodes(other)
         return children
 
     def find_silent_nodes(self, has_responded: NDArray[np.bool_]) -> PeerSet:
@@ -104,9 +104,11 @@ class RelayTree:
             nodes += self.get_child_nodes(parent)
         return np.array(nodes, np.int32)
 
-    def _get_level(self, node: int) -> range:
-        index = bisect.bisect(self._level_starts, node)
-        return range(self._level_starts[index - 1], self._level_starts[index])
+    def _iterate_standbys(self, level_starts: list[int]) -> Iterator[tuple[int, int]]:
+        """Yield each node that has children, and its standby."""
+        for start, stop in itertools.pairwise(level_starts):
+            relays = list(filter(self.get_child_nodes, range(start, stop)))
+            yield from zip(relays, [*relays[:2][-1:], *relays], strict=False)
 
     def _assign_leaves(
         self, parents: _Integers, first_leaf: int, planned: _Integers, actual: _Integers
@@ -122,12 +124,6 @@ class RelayTree:
         loads += np.bincount(assigned[~is_moved], minlength=len(planned))
         assigned[is_moved] = _assign_children(actual, loads, int(is_moved.sum()))
         return assigned
-
-
-def round_rates(kbps: NDArray[np.int64]) -> tuple[int, ...]:
-    """Keep the two highest bits, so that a spare with a similar rate changes no edge."""
-    shifts = np.maximum(0, np.frexp(kbps)[1] - 2)
-    return tuple((kbps >> shifts << shifts).tolist())
 
 
 def _split_levels(inner_count: int, max_fanout: int) -> list[int]:
@@ -153,6 +149,3 @@ def _assign_children(rates: _Integers, loads: _Integers, count: int) -> _Integer
     ranks = np.arange(len(senders)) - np.repeat(np.cumsum(limits) - limits, limits)
     finish_times = ((loads[senders] + ranks + 1) << 32) // rates[senders]
     return senders[np.argsort(finish_times, kind="stable")[:count]].astype(np.int64)
-
-
-build_relay_tree = lru_cache(maxsize=2)(RelayTree)
