@@ -243,8 +243,13 @@ class Transport:
         if packet_count > 1:
             departure_time = self._apply_slow_start(socket, payload_bytes, departure_time)
         if frame.has_trailer:
-            self._send_lost_packet(TRAILER, TRAILER_BYTES)
-            remote._send_lost_packet(TRAILER, HEADER_BYTES)
+            for source, destination, size in (
+                (self, remote, TRAILER_BYTES),
+                (remote, self, HEADER_BYTES),
+            ):
+                source._send_lost_packet(TRAILER, size)  # its arrival is no event
+                destination.link.received_bytes += size
+                destination.traffic[TRAILER, "KB in"] += size / 1000
         if self._is_any_lost(packet_count):
             # Later packets reveal a loss within a round trip; the last one needs the timeout.
             self._send_lost_packet(RETRANSMISSION, byte_count // packet_count)
