@@ -5,7 +5,7 @@
  */
 
 #ifndef N
-#define N 3 /* peers, at most 7 */
+#define N 3 /* peers, at most 8 */
 #endif
 #ifndef M
 #define M 1 /* rollbacks that the rule tolerates in one instance */
@@ -54,7 +54,7 @@
 #define CONTAINS(set, peer) (((set) >> (peer)) & 1)
 #define COUNT(set) \
     (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2) + CONTAINS(set, 3) + \
-     CONTAINS(set, 4) + CONTAINS(set, 5) + CONTAINS(set, 6))
+     CONTAINS(set, 4) + CONTAINS(set, 5) + CONTAINS(set, 6) + CONTAINS(set, 7))
 #define MIN(first, second) ((first) < (second) -> (first) : (second))
 
 /* What an acceptor reports about its disk in every answer. */

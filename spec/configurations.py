@@ -99,6 +99,10 @@ _intermittent_membership = configure_model(
 )
 _partition = configure_model("partition", N=5)
 _partition_with_removal = configure_model("partition", N=5, REMOVED_PEERS={3, 4})
+_partition_with_expiry = configure_model("partition", "WITH_EXPIRY", N=5)
+_half_with_expiry = configure_model(
+    "partition", "WITH_EXPIRY", N=8, MINORITY={0, 1, 2, 3}, INTERMITTENT_PEERS=set(range(1, 8))
+)
 _one_upload = configure_model("ledger", VOTES={0}, UPLOADS=1)
 _two_uploads = configure_model("ledger", VOTES={0})
 _wiped_ledger = configure_model("ledger", VOTES={0}, UPLOADS=1, WIPE_PEERS={0})
@@ -170,6 +174,8 @@ REMOVED_RULES = [
     *remove_rule(_partition, "BUG_MAJORITY_OF_ACCEPTORS", MINORITY_FINALIZES),
     *remove_rule(_partition_with_removal, "BUG_REMOVAL_LOWERS_MAJORITY", MINORITY_FINALIZES),
     *remove_rule(_partition, "BUG_CHECKPOINT_CONFIRMS", MINORITY_FINALIZES),
+    *remove_rule(_partition_with_expiry, "BUG_UNLIMITED_EXPIRY", MINORITY_FINALIZES),
+    *remove_rule(_half_with_expiry, "BUG_EXPIRY_LOWERS_MAJORITY", MINORITY_FINALIZES),
     *remove_rule(_two_uploads, "BUG_LISTED_VOTER_ADMITTED", DOUBLED_VOTER),
     *remove_rule(_two_uploads, "BUG_RECOVERY_IGNORES_OWN_BATCH", DOUBLED_VOTER),
     *remove_rule(_one_upload, "BUG_OPEN_CELL_OMITTED", UNACCOUNTED_VOTE),

@@ -7,6 +7,10 @@
  *     and the peers that confirmed before the cut are a majority;
  *   - without intermittent peers, the minority decides nothing.
  *
+ * WITH_EXPIRY, a round expires any intermittent peers that have not voted in it. MINORITY then
+ * counts as one only if it is at most half of the registry at the cut, which includes the peers that
+ * an unconfirmed round expires. They return only before the cut; a later return is a join.
+ *
  * A decision is one step here. decision.pml covers ballots that are in flight at the cut.
  */
 
@@ -30,16 +34,26 @@ typedef Side {
     bool is_decided;    /* whether it has a result, which waits for confirmations */
     byte votes;         /* at the holders; a voter need not be awake */
     byte confirmations; /* at the servers */
+    byte expired;       /* by the last decided round */
     bool has_decided    /* for the properties only: since the cut */
 }
 
 Side sides[2];
 byte intermittent_peers, acceptors;
 byte confirmed_round_at_cut; /* for the properties only: the last that the minority may serve */
+byte registry_at_cut;        /* likewise */
 byte informed_peers;         /* likewise: those that have the result, until the cut */
 
 #define S sides[side]
 #define IS_CUT (sides[1].peers != 0)
+#define IS_MINORITY(set) (2 * COUNT((set) & registry_at_cut) <= COUNT(registry_at_cut))
+#define CONFIRMING_PEERS (S.registry | S.expired)
+
+#ifdef BUG_UNLIMITED_EXPIRY
+#define MAY_EXPIRE(set) true
+#else /* a quorum of the rest is a majority of the registry before the last two rounds */
+#define MAY_EXPIRE(set) (2 * ((3 * COUNT(S.registry & ~(set)) + 4) / 5) > COUNT(CONFIRMING_PEERS))
+#endif
 
 #ifdef BUG_AWAKE_PEERS_ARE_ACCEPTORS
 #define CAN_DECIDE IS_60_PERCENT(S.peers, acceptors | S.peers)
@@ -51,8 +65,10 @@ byte informed_peers;         /* likewise: those that have the result, until the 
 #define IS_CONFIRMED true
 #elif defined(BUG_MAJORITY_OF_ACCEPTORS)
 #define IS_CONFIRMED (COUNT(S.confirmations & acceptors) >= MAJORITY(acceptors))
-#elif defined(BUG_REMOVAL_LOWERS_MAJORITY)
+#elif defined(BUG_REMOVAL_LOWERS_MAJORITY) || defined(BUG_EXPIRY_LOWERS_MAJORITY)
 #define IS_CONFIRMED (COUNT(S.confirmations & S.registry) >= MAJORITY(S.registry))
+#elif defined(WITH_EXPIRY)
+#define IS_CONFIRMED (COUNT(S.confirmations & CONFIRMING_PEERS) >= MAJORITY(CONFIRMING_PEERS))
 #else
 #define IS_CONFIRMED (COUNT(S.confirmations & S.registry) >= MAJORITY(ALL_PEERS))
 #endif
@@ -69,7 +85,7 @@ inline record_decision() {
 
 inline finalize_round() {
     printf("round %d is final on side %d\n", S.open_round, side);
-    assert(side == 1 || !IS_CUT || S.open_round <= confirmed_round_at_cut);
+    assert(side == 1 || !IS_CUT || S.open_round <= confirmed_round_at_cut || !IS_MINORITY(MINORITY));
     S.open_round++;
     S.is_decided = false;
     S.confirmations = 0;
@@ -103,7 +119,25 @@ proctype run_peer(byte peer) {
 }
 
 proctype run_proposer(byte side) {
+    byte idle_peers, index;
     do
+#ifdef WITH_EXPIRY
+    :: d_step { /* the highest ones suffice, since the votes and the intermittent peers vary */
+        S.registry & intermittent_peers & ~idle_peers;
+        index = N - 1;
+        do
+        :: CONTAINS(S.registry & intermittent_peers & ~idle_peers, index) -> break
+        :: else -> index--
+        od;
+        idle_peers = idle_peers | BIT(index);
+        index = 0
+    }
+    :: d_step {
+        CAN_DECIDE && !IS_CUT && S.registry != ALL_PEERS;
+        printf("the expired peers return\n");
+        S.registry = ALL_PEERS
+    }
+#endif
     :: d_step {
         CAN_DECIDE && S.votes != 0 && IS_60_PERCENT(S.votes, S.registry) &&
             S.open_round < LAST_ROUND;
@@ -112,6 +146,10 @@ proctype run_proposer(byte side) {
 #ifdef BUG_VOTE_IS_CONFIRMATION
         S.confirmations = S.votes;
 #endif
+        idle_peers = idle_peers & ~S.votes;
+        S.expired = (MAY_EXPIRE(idle_peers) -> idle_peers : 0);
+        S.registry = S.registry & ~S.expired;
+        idle_peers = 0;
         S.votes = 0;
         record_decision();
         if
@@ -147,7 +185,11 @@ proctype run_proposer(byte side) {
 init {
     byte index;
     atomic {
+#if INTERMITTENT_PEERS
+        intermittent_peers = INTERMITTENT_PEERS;
+#else
         select(intermittent_peers : 0 .. ALL_PEERS - 1);
+#endif
         printf("peer set %d is intermittent\n", intermittent_peers);
         acceptors = ALL_PEERS & ~intermittent_peers;
         sides[0].peers = ALL_PEERS;
@@ -160,11 +202,13 @@ init {
     /* At worst, both sides hold every vote and confirmation from before the cut. */
     d_step {
         printf("peer set %d is cut off\n", MINORITY);
-        confirmed_round_at_cut = sides[0].open_round - (2 * COUNT(informed_peers | MINORITY) <= N);
+        registry_at_cut = sides[0].registry | (sides[0].is_decided -> sides[0].expired : 0);
+        confirmed_round_at_cut = sides[0].open_round - IS_MINORITY(informed_peers | MINORITY);
         informed_peers = 0;
         sides[0].peers = MINORITY;
         sides[1].peers = ALL_PEERS & ~MINORITY;
-        sides[1].registry = ALL_PEERS;
+        sides[1].registry = sides[0].registry;
+        sides[1].expired = sides[0].expired;
         sides[1].open_round = sides[0].open_round;
         sides[1].is_decided = sides[0].is_decided;
         sides[1].votes = sides[0].votes;

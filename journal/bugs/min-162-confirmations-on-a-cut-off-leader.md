@@ -24,6 +24,7 @@ and passed without the fix: its visits took about three times as long.
 
 One more round trip and fsync in a visit whose proof comes through a backup.
 
-## What remains
+## Since then
 
-A server that is cut off between the proof and its next batch of confirmations keeps them until it returns, or those phones do.
+Phones confirm through gateways, and a confirmation is acknowledged only once a quorum of the listed servers has fsynced it. That removes the mechanism above, and this remainder:
+a server that is cut off between the proof and its next batch of confirmations keeps them until it returns, or those phones do.

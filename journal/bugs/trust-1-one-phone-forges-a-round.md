@@ -50,3 +50,7 @@ It checked few fields.
 ## Test
 
 `tests/simulation/test_modified_phone.py`, and the recoveries in `test_surviving_server.py`.
+
+## Since then
+
+The handshake refuses phones, so the second table and `chain/trust.py` are deleted ([running-phones.md](../decisions/running-phones.md)).

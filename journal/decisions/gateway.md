@@ -116,25 +116,4 @@ and the slice count, and `PhoneVotes` already keeps slices, not vectors. Partial
 
 **Task changes.** A vote, a result and the status already carry a `Task`, and `ChainView.task` is the only source. It must become a function of the round. Append the next task to the result, and whether the phone has it to `Confirmation`.
 
-**Keys for the directories of earlier releases.** Their members have no `signing_key`. A phone would send `derive_signing_key(peer.key)` over Noise, and a new field of `Decision` would record it. Acceptors cannot verify that, since an X25519 key cannot sign, so
-they would trust the server that received it. Until then those phones remain intermittent peers.
-
-**Expiry.** I left it out because it changes the denominator of promise 5, while the proposer was being rewritten and no independent check could follow. Two designs:
-
-| option | verdict |
-| --- | --- |
-| Keep expired phones in the registry, and leave them out of the counts | They can vote at once on return. But about 25 places count members, each a chance to count wrongly, and the registry never shrinks. |
-| **Take them out of the registry** | Every count follows by itself, and a phone already answers `not_registered` with its ticket. |
-
-For the second:
-
-1. `Decision` gains the sets `expired` and `returned`, and `Registry` a set of expired indices beside `removed`. `History._apply_changes` merges several decisions, so it must fold these two in order.
-   A return needs no certificate, since the ticket of a phone of the genesis has none and an enrollment key may be revoked by then: the gateway checks the ticket's signature against the expired member's key.
-   `is_unused_index` stays false for an expired index, and a removal of one revokes it.
-2. Expire only in a `Checkpoint`, at most once in a round, and only after the previous round is final. That round was then confirmed against the old registry, and `Finality` needs no second one.
-   `count_recent_removals` must count these phones as silent, and `RemovalPolicy._find_minority_refusal` then limits one step to under a sixth of the fleet.
-3. Acceptors check from the chain that each phone has a signing key, joined or returned over N final rounds ago, and is in no ledger since.
-4. Confirmations and late votes are not in the chain. Each signer adds their voters to one fsynced set for each round, in `Signer._merge_confirmations`; a gateway forwards a late vote as it does a confirmation.
-   The proposer's poll returns the union of the last N sets, and expires nobody unless a quorum of the list has answered with disks that are older than those rounds.
-
-A phone without a signing key cannot return through a gateway, so it must not expire.
+Keys for the directories of earlier releases are in [running-phones.md](running-phones.md), and expiry is in [expiry.md](expiry.md).

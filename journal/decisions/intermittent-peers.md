@@ -1,5 +1,7 @@
 # Peers that are usually off
 
+The quorum rules below stand. The phone itself is no longer a peer: see [running-phones.md](running-phones.md).
+
 ## Problem
 
 Every registered peer was a voter, an acceptor and a candidate for every role. Phones that charge are 21% online, so no

@@ -60,22 +60,6 @@ Maven Central was not reachable, and Surefire's dependencies were not all in the
 Android's API level was checked once, by name, against the API 26 declarations of npm's `@nativescript/types-android` 8.0.0. All 200 platform members of `org.tallynet.voter` were there but the lambda bootstrap,
 which Android's build tools rewrite. Parameter types and behavior were not checked, and CI does not repeat the check.
 
-## Not built: the peer's local API over HTTPS
+## The peer's local API
 
-`peer run`, `Client` and `EmbeddedPeer` on an intermittent directory still use the peer path. That path can be deleted once these four exist:
-
-1. **A key for old directories.** A member of release 0.2.0 has no `signing_key`. It can derive one from `peer.key`, but servers cannot derive the public half. The phone sends it once, over Noise, which
-   authenticates the member. A decision must record it, as a list of (index, key) beside the joins, accepted only for an intermittent member without a key; otherwise servers would disagree on
-   who may sign. The acceptors cannot verify that message, since X25519 signs nothing, so they trust the server that relays it, as they do for admissions. The answer has the newest server list, and
-   the phone writes `ticket.bin` with an empty authorization, as a roster's phone has. Expiry needs more: a returning phone is registered again from its certificate, which lacks the key, so the key must outlive the expiry.
-2. **Its state.** The first visit must take the last final round, the decided result and a pending vote from `state/peer.sqlite`. Today the two paths keep separate state. A directory that uses both is like
-   a restored phone: its first vote stands, but after a fork it could confirm one result on each path.
-3. **Records, tallies and decisions.** They grow with the fleet, so the phone must pass them through and not store them: `GET /v1/decision`, which it checks against the certified `decision_hash`, and `GET /v1/tally`,
-   with the operator's permission and a signed request. Both need their own rate limit. `learn visit` also still reads the genesis, for its digest and for `minimum_label_votes`, which the voter protocol does not tell;
-   a Java keyboard cannot check that the network's minimum is at least its task's.
-4. **A driver.** `peer run` on such a directory serves the local API from `Phone`: it visits when a request waits, and maps the outcomes to today's codes. `VOTED_EARLIER` is `already_voted`, `CONFIRMED` is
-   `round_not_open`, and `TIMED_OUT` is 202 or `catching_up`. The compatibility programs and the simulator's sleeping fleet then need porting.
-
-A network without gateways has no other way for phones, so the deletion also needs `cluster init` to create gateways whenever the roster has an intermittent row.
-
-Smaller gaps: `learn visit` abstains on a bridge's probes and merges nothing; `labels/` ignores `retained_label_rounds`; `Retry-After` is forgotten when the process ends; and `cluster start` starts a roster's phones as peers.
+See [running-phones.md](running-phones.md).

@@ -273,8 +273,11 @@ def _read_chain(
         ledger = apply_decision(ledger, decision)
         if not isinstance(decision.outcome, Abort | Checkpoint):
             ledger = Ledger(decision.round_number + 1)
-        if decision.joins or decision.removals:
-            registry = registry.apply_changes(decision.joins, decision.removals)
+        if decision.changes_registry:
+            phone_changes = filter(None, [decision.phones])
+            registry = registry.apply_changes(
+                decision.joins, decision.removals, phone_changes=phone_changes
+            )
 
 
 def _check_voters(decision: Decision, registry: Registry, listed: PeerSet) -> None:

@@ -16,7 +16,7 @@ from tallynet.errors import OperatorError
 from tallynet.runtime.directory import PeerDirectory, load_peer_directory, lock_peer_directory
 from tallynet.runtime.event_loop import EventLoop
 from tallynet.runtime.logs import adapt_thread_logs, log_exception, log_info
-from tallynet.runtime.service import serve_until_cancelled
+from tallynet.service_selection import select_service
 
 READINESS_POLL_SECONDS = 0.05
 THREAD_POLL_SECONDS = 0.002
@@ -163,7 +163,7 @@ class _PeerThread(threading.Thread):
 
     async def _serve_until_stop_request(self, directory: PeerDirectory) -> None:
         loop = asyncio.get_running_loop()
-        task = loop.create_task(serve_until_cancelled(directory, self._report_start))
+        task = loop.create_task(select_service(directory)(directory, self._report_start))
 
         def cancel_once() -> None:
             if self.is_stopping and not task.cancelling():

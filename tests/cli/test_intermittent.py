@@ -18,7 +18,7 @@ from tests.cluster.support import (
 )
 
 
-def create_network(directory, ports, always_on_count, peer_count):
+def create_network(directory, ports, always_on_count, peer_count, *settings):
     rows = [
         f"127.0.0.1,{ports[index]},{ports[-1 - index]},{int(index >= always_on_count)}"
         for index in range(peer_count)
@@ -27,7 +27,7 @@ def create_network(directory, ports, always_on_count, peer_count):
         "\n".join(["host,port,api_port,intermittent", *rows])
     )
     sizes = ("--probes", PROBE_COUNT, "--classes", CLASS_COUNT)
-    options = ("--roster", path, "--allow-single-server", *sizes)
+    options = ("--roster", path, "--allow-single-server", *sizes, *settings)
     return run_command("cluster", "init", directory / "network", *options)
 
 
@@ -58,12 +58,12 @@ def test_round_becomes_final_with_one_phone_awake_at_a_time(tmp_path, free_ports
     cluster = load_cluster(directory := tmp_path / "network")
     try:
         run_command("cluster", "start", directory, "--peer", 0)
-        submit_votes(create_clients(cluster.select_peers([0])), 1)
         for index in (1, 2):
             run_command("cluster", "start", directory, "--peer", index)
             submit_votes(create_clients(cluster.select_peers([index])), 1)
             assert cluster.peers[index].create_client().get_status().intermittent
             run_command("cluster", "stop", directory, "--peer", index)
+        submit_votes(create_clients(cluster.select_peers([0])), 1)
         client = cluster.peers[0].create_client()
         wait_until(lambda: client.get_status().progress.confirmation_count)
         assert "1 of 5 peers have confirmed" in run_command("cluster", "status", directory)
@@ -96,5 +96,35 @@ def test_any_server_shows_the_current_votes_and_the_missing_phones(tmp_path, fre
         assert "--not-voted" in output
         arguments = (directory / "peers/0000", "--not-voted", "--format=indices")
         assert run_command("membership", "list", *arguments).splitlines()[1:] == ["5", "6", "7"]
+    finally:
+        run_command("cluster", "stop", directory)
+
+
+def test_phone_serves_results_expires_and_returns(tmp_path, free_ports):
+    options = ("--expire-after-rounds=1", "--straggler-timeout=2")
+    create_network(tmp_path, free_ports, 3, 7, *options)
+    cluster = load_cluster(directory := tmp_path / "network")
+    clients = create_clients(cluster.select_peers(range(7)))
+    server, phone = cluster.peers[0].create_client(), cluster.peers[3].create_client()
+    try:
+        run_command("cluster", "start", directory, *(f"--peer={index}" for index in range(6)))
+        round_number = 0
+        while server.get_status().registered_count == 7:
+            submit_votes(
+                create_clients(cluster.select_peers(range(6))), round_number := round_number + 1
+            )
+            record = phone.get_record(round_number, HANG_TIMEOUT_SECONDS)
+            assert record == server.get_record(round_number, HANG_TIMEOUT_SECONDS)
+            assert round_number < 10
+        assert [member.index for member in phone.get_members().members] == list(range(6))
+        assert phone.get_decision(record.height) == server.get_decision(record.height)
+        assert (phone.get_tally(round_number) != server.get_tally(round_number)).nnz == 0
+
+        run_command("cluster", "start", directory, "--peer=6")
+        submit_votes(clients, round_number + 1)
+
+        record = phone.get_record(round_number + 1, HANG_TIMEOUT_SECONDS)
+        assert record.registered_count == 7
+        run_command("audit", directory, f"--round={round_number + 1}")
     finally:
         run_command("cluster", "stop", directory)

@@ -64,7 +64,7 @@ class MockNetwork:
             for index, key in enumerate(SERVER_KEYS)
         )
         self.server_list = s.ServerList(
-            NETWORK_ID, 1, OPERATOR_KEY.public_key, 0, QUORUM, servers, tls_root
+            NETWORK_ID, 1, OPERATOR_KEY.public_key, 0, QUORUM, servers, tls_root, 3
         )
         self.lists = [Signed.sign_statement(self.server_list, 0, OPERATOR_KEY)]
         self.results, self.labels, self.votes, self.vote_ids = {}, {}, {}, {}

@@ -5,7 +5,7 @@ import sys
 
 import numpy as np
 
-from tallynet.phone.phone import STATE_FILE_NAME
+from tallynet.runtime.directory import PHONE_STATE_NAME
 from tallynet.voter_protocol.keys import derive_signing_key
 from tests.clients import command_line_phone
 from tests.cluster.support import HANG_TIMEOUT_SECONDS
@@ -50,7 +50,7 @@ class PythonPhone(_CommandLinePhone):
     def __init__(self, directory, task):
         program = [sys.executable, command_line_phone.__file__]
         super().__init__(directory, task, program, command_line_phone.run_command)
-        self.state_path = directory / STATE_FILE_NAME
+        self.state_path = directory / PHONE_STATE_NAME
         if not directory.exists():
             directory.mkdir()
             (directory / "peer.key").write_bytes(directory.name.encode())

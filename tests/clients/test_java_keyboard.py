@@ -1,9 +1,13 @@
 """The Java keyboard votes and suggests as the Python one does."""
 
+import subprocess
+
 import numpy as np
+from msgspec.structs import replace
 
 from tallynet.learning.keyboard.learner import Keyboard
 from tallynet.learning.learner import RoundLabels
+from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.statements import Task
 from tests.clients import mock_network
 from tests.clients.java import run_program
@@ -16,6 +20,26 @@ def test_keyboard_passes_the_test_vectors(java_command):
     directory = REPOSITORY_ROOT / "spec/keyboard"
     output = run_program([*java_command, "org.tallynet.keyboard.KeyboardVectors", directory])
     assert int(output) > 100
+
+
+def test_keyboard_casts_no_vote_in_a_network_with_a_lower_minimum(
+    tmp_path, monkeypatch, network, java_command, run_java_phone
+):
+    task = create_task(tmp_path)
+    network_task = Task(task.probe_count, task.class_count, task.compute_digest())
+    monkeypatch.setattr(mock_network, "TASK", network_task)
+    content = replace(network.server_list, minimum_label_votes=task.minimum_label_votes - 1)
+    network.lists = [Signed.sign_statement(content, 0, mock_network.OPERATOR_KEY)]
+    phone = JavaPhone(tmp_path / "phone", network_task, java_command, run_java_phone)
+    network.enroll_phone(phone)
+    task.write_file(phone.directory / "shared.task")
+    write_file(phone.directory, "messages.txt", "My password is Quenvark!92\n" * 2)
+
+    command = [*java_command, "KeyboardPhone", phone.directory]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+
+    assert "minimum_label_votes is 2; expected at least 3" in result.stdout + result.stderr
+    assert not network.votes
 
 
 def test_phone_votes_like_a_python_keyboard_and_learns_the_fleets_slang(

@@ -124,6 +124,12 @@ class Network:
         with ThreadPoolExecutor(len(indices)) as executor:
             return list(executor.map(submit_vote, indices))
 
+    def register_phones(self, indices):
+        """Start them together, so that one decision records their signing keys."""
+        self.start_peers(indices)
+        for index in indices:
+            run_command("cluster", "stop", self.get_peer_directory(index))
+
     def visit_peer(self, round_number, index):
         """Start a phone, submit its vote, stop it, and return the acknowledgement."""
         self.start_peers([index])
@@ -142,11 +148,19 @@ class Network:
 
 
 @contextlib.contextmanager
-def run_network(directory, indices):
-    network = Network(directory)
+def run_network(directory, indices, has_phones=False):
+    """With `has_phones`, a network without gateways gets them by the steps of the changelog."""
+    network, is_upgrade = (
+        Network(directory),
+        has_phones and not (directory / "server_list.bin").exists(),
+    )
     with lock_ports(directory.name):
         try:
+            if is_upgrade:
+                run_command("gateway", "init", directory)
             network.start_peers(indices)
+            if is_upgrade:
+                run_command("gateway", "publish", directory, network.get_peer_directory(indices[0]))
             yield network
         finally:
             network.stop_peers()

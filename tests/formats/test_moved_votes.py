@@ -31,7 +31,7 @@ def answers(tmp_path):
 def test_votes_of_aborted_attempts_count_without_their_voters(answers, tmp_path):
     answers = answers["aborted"]
     servers, offline_voters = answers["peers"], [7, 8, 9, 10]
-    with run_network(tmp_path / "aborted", servers) as network:
+    with run_network(tmp_path / "aborted", servers, has_phones=True) as network:
         check_responses(network, answers)
         network.submit_votes(3, servers)
         network.confirm_round(3, (11, 12, 13))

@@ -92,13 +92,27 @@ def test_accepted_proposal_is_decided_and_learners_resume(answers, tmp_path):
             assert rounds == [f"round {last_round}"]
 
 
+def check_upgraded_phone(network, answers, index):
+    """It has a vote in the open round."""
+    directory, own_answers = network.get_peer_directory(index), answers | {"peers": [index]}
+    assert run_command("visit", directory) == "round 3: voted\n"
+    network.start_peers([index])
+    check_responses(network, own_answers)
+    check_repeated_votes(network, own_answers, first_round=1)
+    other_vote = compute_vote(3, index + 1)
+    assert network.request_answer(index, "/v1/rounds/3/vote", other_vote)["code"] == "already_voted"
+    run_command("cluster", "stop", directory)
+
+
 @pytest.mark.parametrize("answers", VERSION_DIRECTORIES[2:], ids=lambda p: p.name, indirect=True)
 def test_sleeping_network_keeps_its_votes_and_its_target(answers, tmp_path):
     answers = answers["sleep"]
-    with run_network(tmp_path / "sleep", answers["peers"]) as network:
+    with run_network(tmp_path / "sleep", answers["peers"], has_phones=True) as network:
         check_responses(network, answers)
         members = network.create_client(0).get_members().members
         assert [member.intermittent for member in members] == 3 * [False] + 7 * [True]
+        network.register_phones((3, 7, 8, 9))  # 4 does so while the round is unconfirmed
+        check_upgraded_phone(network, answers, 9)
         for index in (9, 3, 7, 8):  # 9 has voted already; the quorum is 6, and the target 8
             network.visit_peer(3, index)
         network.confirm_round(3, (3, 4, 7))

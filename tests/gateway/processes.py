@@ -4,12 +4,15 @@ import contextlib
 import http.client
 import ssl
 import time
+import types
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
+from tallynet.cluster import creation
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.processes import stop_cluster
@@ -31,6 +34,7 @@ from tests.cluster.support import (
 from tests.gateway.phone import Phone, Reply
 
 TASK = Task(PROBE_COUNT, CLASS_COUNT, "")
+NO_GATEWAYS = types.SimpleNamespace(server_list=b"", write_peer_files=lambda *_: None)
 RETRIED_CODES = ("no_answer", "unavailable", "overloaded", "rate_limited", "round_not_open")
 
 
@@ -148,7 +152,10 @@ def create_network(
         roster += [RosterEntry(ANY_HOST, 1, 1, intermittent=True)] * phone_count
         gateway_ports = ports[2 * server_count :]
         first_port = gateway_ports[0] if has_gateways else None
-        cluster = create_cluster(directory, roster, Settings(**defaults | settings), first_port)
+        with pytest.MonkeyPatch.context() as patch:
+            if not has_gateways:  # as release 0.2.0 created it
+                patch.setattr(creation, "InitialGateways", lambda *_: NO_GATEWAYS)
+            cluster = create_cluster(directory, roster, Settings(**defaults | settings), first_port)
         network = Network(cluster, server_count, gateway_ports[server_count * has_gateways :])
         if minority:
             paths = map(network.get_path, network.servers)

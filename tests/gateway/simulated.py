@@ -12,7 +12,8 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.roles.voter.voter import Vote
-from tallynet.simulation.scenario import Scenario, build_genesis, build_member, derive_simulated_key
+from tallynet.simulation.scenario import Scenario, build_genesis, build_member
+from tallynet.simulation.server_lists import derive_simulated_key
 from tallynet.simulation.simulation import Simulation
 from tallynet.tally.vector import compute_vector_digest
 from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed
@@ -49,8 +50,7 @@ def sign_certificate(statement, signers):
 
 
 def build_phone_member(index):
-    member = build_member(index, accepts_inbound=False, is_intermittent=True)
-    return replace(member, signing_key=derive_simulated_key(index).public_key)
+    return build_member(index, accepts_inbound=False, is_intermittent=True)
 
 
 def generate_vector(round_number, voter, variant=0):

@@ -11,7 +11,7 @@ from tallynet.protocol.roles.gateway import collector, uploads
 from tallynet.protocol.roles.gateway.answers import STATUS_CODES, RefusalError
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.protocol.roles.gateway.routes import PHONE_REQUEST_BURST
-from tallynet.simulation.scenario import derive_simulated_key
+from tallynet.simulation.server_lists import derive_simulated_key
 from tallynet.voter_protocol.bodies import Transfer, decode_body, encode_body
 from tallynet.voter_protocol.certificates import Signed
 from tests.gateway.simulated import TASK, Fleet, build_phone_member, sign_certificate
@@ -86,8 +86,8 @@ def list_invalid_requests(fleet):
             enroll(authorization=b""),
             enroll(authorization=unsigned),
             enroll(authorization=fleet.build_ticket(101).authorization),
-            enroll(usurper, voter=phone.index),
         ],
+        "other_key": [enroll(usurper, voter=phone.index)],
         "not_registered": [
             fleet.build_vote(newcomer, 2),
             fleet.build_vote(server, 2),

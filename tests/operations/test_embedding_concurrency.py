@@ -46,15 +46,16 @@ threading.Thread(target=read_tally).start()
 
 def test_signal_handler_stops_a_peer_that_is_starting(run_application):
     program = """
-serve = embedding.serve_until_cancelled
+from tallynet import service_selection
+serve = service_selection.serve_until_cancelled
 def signal_and_serve(directory, _):
     signal.pthread_kill(threading.main_thread().ident, signal.SIGTERM)
     return serve(directory)  # it reports no start, so the signal interrupts `start`
-embedding.serve_until_cancelled = signal_and_serve
+service_selection.serve_until_cancelled = signal_and_serve
 signal.signal(signal.SIGTERM, lambda *_: peer.stop())
 peer.start()
 print(peer.is_running)
-embedding.serve_until_cancelled = serve
+service_selection.serve_until_cancelled = serve
 with peer:
     print(peer.wait_until_ready().state)
 """

@@ -44,8 +44,8 @@ CELL = {"phone", "holder"}
 HOLDERS = {"holder"}
 TYPES_BY_ROLES = [
     (ENROLLED, "Ping Pong HistoryRequest LabelsRequest LabelsReply JoinRequest"),
+    (ENROLLED, "Decided HistoryPage"),  # the handshake admits only acceptors
     (SERVERS | {"unregistered"}, "Heartbeat"),  # of node 0
-    (REGISTERED, "Decided HistoryPage"),
     (REGISTERED, "ChangeRequest FreshnessRequest AttendanceRequest"),
     (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
     (
@@ -54,7 +54,7 @@ TYPES_BY_ROLES = [
         " PreVoteRequest PreVoteReply LeaderNotice LeaderTransfer"
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest IncrementRequest"
-        " StoreBlob BlobReceipt BlobRequest BlobReply RecoveryNotice"
+        " StoreBlob BlobReceipt BlobRequest BlobReply RunningPhones IdlePhones"
         " ConfirmationRequest ConfirmationReply",
     ),
     (

@@ -95,6 +95,9 @@ class Endpoint:
     delays: list[SlowTransfer] = field(default_factory=list)
     transport: Transport = field(init=False)
 
+    def find_member(self, index: int) -> Member | None:
+        return self.members.get(index)
+
 
 async def start_endpoint(
     network: Network, index: int, member=None, private_key=None, wire_version=1, **limits

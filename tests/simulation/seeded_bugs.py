@@ -14,8 +14,9 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.records.cell_log import CellState
 from tallynet.protocol.records.registry import Registry
-from tallynet.protocol.replication.acceptors import DurableAcceptor, FleetAcceptor
+from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.holder.receipt_reporter import ReceiptReporter
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
@@ -202,12 +203,19 @@ SEEDED_BUGS = {
         ],
         has_three_acceptors_and_sleep,
     ),
-    "intermittent_peer_accepts": SeededBug(
-        {"role"},
+    "gateway_signs_a_round_as_final_before_its_confirmations": SeededBug(
+        {"minority"},
         [
             Patch(
-                FleetAcceptor._answer_request, "not in self._epoch.layout.fleet_rule.members", "< 0"
-            )
+                ChainView.get_status,
+                "self._finality.last_final_round",
+                "self._history.last_final_round",
+            ),
+            Patch(
+                ChainView.find_result,
+                "self._finality if is_final else self._history",
+                "self._history",
+            ),
         ],
         has_sleeping_majority,
     ),

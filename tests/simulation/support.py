@@ -24,12 +24,15 @@ PROMPT_CHANGES = Timing(measurement_interval_seconds=0, membership_delay_seconds
 TIMEOUT_SECONDS = 90  # virtual
 
 
-def start_network(members, timing=None, seed=0, chunk_seconds=0.0, **settings):
-    """Return a simulation in which every peer is ready. `members` is a count or a list."""
+def start_network(members, timing=None, seed=0, chunk_seconds=0.0, has_gateways=False, **settings):
+    """Return a simulation in which every peer is ready. `members` is a count or a list.
+
+    A network with a phone always has gateways.
+    """
     if isinstance(members, int):
         members = [build_member(index) for index in range(members)]
     settings = Settings(**{"probe_count": PROBE_COUNT, "class_count": 5} | settings)
-    genesis = build_genesis(settings, members)
+    genesis = build_genesis(settings, members, has_gateways)
     timing = timing or Timing()
     simulation = Simulation(
         Scenario(seed=seed, genesis=genesis, timing=timing, chunk_seconds=chunk_seconds)
@@ -153,6 +156,13 @@ def list_recovered_voters(simulation):
     return [voter for batch in batches for voter in batch.voters]
 
 
+def unlist_servers(simulation, servers):
+    """Wait for a server list that allows their removal, if the network has phones."""
+    simulation.wait_until(
+        lambda: simulation.lists.prepare_removal(servers), TIMEOUT_SECONDS, "the server list"
+    )
+
+
 def remove_lost_servers(simulation, operator, servers):
     """Wait until the round reports that it needs `servers`, and then confirm their loss."""
 
@@ -160,6 +170,7 @@ def remove_lost_servers(simulation, operator, servers):
         return "majority of the servers" in get_status(simulation, operator).progress.reason
 
     simulation.wait_until(is_waiting, TIMEOUT_SECONDS, "the wait for the servers")
+    unlist_servers(simulation, servers)
     removals = [
         simulation.sign_change(Removal(peer, is_loss_confirmed=True, allows_single_server=True))
         for peer in servers

@@ -5,7 +5,8 @@ import pytest
 from tallynet.consensus.messages import Accept
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import VoteState
-from tallynet.protocol.messages.dispersal import Admission, StoreFragments, Upload
+from tallynet.protocol.messages.dispersal import StoreFragments, Upload
+from tallynet.protocol.messages.gateway import PhoneAdmissions
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.records.decision import Checkpoint
 from tallynet.simulation.margins import check_margins, wait_for_shares
@@ -141,7 +142,7 @@ def test_listed_voter_that_missed_its_admission_is_answered_from_the_ledger(has_
     simulation, _, (phone, *_) = start_fleet(7, 14)
 
     def lose_admissions(_, destination, frame):
-        frame[:] = [message for message in frame if type(message) is not Admission]
+        frame[:] = [message for message in frame if type(message) is not PhoneAdmissions]
 
     simulation.hooks.on_send.insert(0, lose_admissions)
     submit_votes(simulation, [phone])
@@ -151,10 +152,10 @@ def test_listed_voter_that_missed_its_admission_is_answered_from_the_ledger(has_
     if not has_disk:
         simulation.wipe_peer(phone)
     start_peers(simulation, [phone])
-    assert get_status(simulation, phone).vote == "admitted"
 
     vote, _ = simulation.clients[phone].votes[1]
     assert wait_for_answer(simulation, phone, vote.vector) is VoteState.ACKNOWLEDGED
+    assert get_status(simulation, phone).vote == "admitted"
     other_vector = (vote.vector + 1) % 5
     assert wait_for_answer(simulation, phone, other_vector) is VoteState.ALREADY_VOTED
 
@@ -171,7 +172,7 @@ def test_successor_finishes_the_checkpoint_of_a_lost_proposer(restarts_leader):
             frame.clear()
 
     simulation.hooks.on_send.insert(0, lose_proposal)
-    simulation.request_removal(simulation.nodes[phones[0]].process, [999])
+    simulation.request_removal(simulation.nodes[status.proposer].process, [999])
     simulation.wait_until(lambda: closed_heights, TIMEOUT_SECONDS, "the proposal")
     simulation.stop_peers(
         {status.proposer, phones[0]} | ({status.cell_leader} if restarts_leader else set())

@@ -342,7 +342,9 @@ def test_round_becomes_final_while_the_root_reaches_only_outbound_only_phones(
 @pytest.mark.parametrize("step", [1, -1])
 def test_servers_that_reach_only_phones_learn_that_a_round_is_final(server_count, cut_count, step):
     """hang-131"""
-    simulation, _, _ = start_mixed_fleet(server_count, 6, 1)
+    simulation, _, intermittent = start_mixed_fleet(server_count, 6, 1)
+    if server_count - cut_count < simulation.chain.keyring.server_lists[0].content.quorum:
+        simulation.stop_peers(intermittent)  # no gateway can collect a certificate for it
     servers = list_proposers(simulation)[::step]
     cut_both_ways(simulation, servers[:cut_count], servers[cut_count:])
     submit_votes(simulation, simulation.nodes)

@@ -10,13 +10,12 @@ from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.simulation.divergence import start_diverged_process
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
+    TIMEOUT_SECONDS,
     count_sent_messages,
     get_status,
-    join_peers,
     run_round,
     start_network,
     start_peers,
-    submit_recovery,
 )
 
 
@@ -126,8 +125,8 @@ def test_diverged_peer_refuses_a_page_that_its_previous_process_requested():
     assert process.peer.requests.get_status().height == height
 
 
-def start_three_servers_and_a_phone():
-    members = [build_member(index, is_intermittent=index == 3) for index in range(4)]
+def start_three_servers_and_a_phone(is_intermittent=False):
+    members = [*map(build_member, range(3)), build_member(3, 0, "", False, is_intermittent)]
     simulation = start_network(members)
     run_round(simulation, range(4))
     return simulation
@@ -144,16 +143,20 @@ def test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead():
     assert get_status(simulation, 0).cause == "no_quorum"
 
 
-@pytest.mark.parametrize("cut_seconds", [1, 30])
-def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first(cut_seconds):
-    simulation = start_three_servers_and_a_phone()
+@pytest.mark.parametrize(("is_intermittent", "cut_seconds"), [(False, 1), (True, 1), (True, 30)])
+def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first(
+    is_intermittent, cut_seconds
+):
+    simulation = start_three_servers_and_a_phone(is_intermittent)
     simulation.scheduler.advance_time(3)
     simulation.stop_peers([0, 3])
     simulation.wipe_peer(0)
     cut = simulation.cut_off_peers([0, 3])
     simulation.start_peers([0])
-    process = start_diverged_process(simulation, 3)
-    simulation.nodes[0].process.receive_frame(3, [Ping(process.peer.requests.get_status().height)])
+    height = simulation.chain.epoch.height
+    if not is_intermittent:
+        height = start_diverged_process(simulation, 3).peer.requests.get_status().height
+    simulation.nodes[0].process.receive_frame(3, [Ping(height)])
     simulation.scheduler.advance_time(cut_seconds)
     simulation.network.cuts.remove(cut)
 
@@ -196,7 +199,7 @@ def test_only_a_disk_that_has_fetched_its_whole_chain_is_discarded_for_another_c
 
 
 def test_answer_of_another_wiped_server_does_not_make_a_phone_the_source():
-    members = [build_member(index, is_intermittent=index == 5) for index in range(6)]
+    members = [build_member(index, accepts_inbound=index != 5) for index in range(6)]
     simulation = start_network(members)
     decision = run_round(simulation, range(6)).decision
     simulation.scheduler.advance_time(3)
@@ -219,39 +222,15 @@ def test_answer_of_another_wiped_server_does_not_make_a_phone_the_source():
         assert requests.read_decision(decision.height) == decision.encoded
 
 
-def test_wiped_server_fetches_the_chain_of_a_phone_only_in_a_recovery():
-    simulation = start_three_servers_and_a_phone()
+def test_wiped_server_fetches_no_chain_from_an_intermittent_phone():
+    simulation = start_network([build_member(i, is_intermittent=i == 3) for i in range(4)])
+    run_round(simulation, range(4))
     simulation.stop_peers(range(3))
     simulation.wipe_peer(0)
     simulation.start_peers([0])
-
+    simulation.nodes[0].process.receive_frame(3, [Ping(simulation.chain.epoch.height)])
     simulation.scheduler.advance_time(30)
     assert simulation.nodes[0].process.peer.last_decided_round == 0
 
-    assert "peer 3 has later decisions" in submit_recovery(simulation, 0, lost_peers=[1, 2])
-    simulation.scheduler.advance_time(5)
-    assert simulation.nodes[0].process.peer.last_decided_round == 1
-
-
-def test_conflict_with_unregistered_servers_is_reported_and_prevents_a_recovery():
-    simulation = start_network(3)
-    simulation.scheduler.advance_time(3)
-    node, old_storage = simulation.nodes[0], simulation.nodes[0].storage.copy_contents()
-    join_peers(simulation, 2)
-    simulation.stop_peers(range(3))
-    node.storage = old_storage
-    node.contacts = {index: simulation.nodes[index].member for index in (3, 4)}
-    process = start_diverged_process(simulation, 0)
-    plan = RecoveryPlan(PeerSet.from_indices([1, 2]), (), ())
-
-    simulation.scheduler.advance_time(60)
-
-    status = process.peer.requests.get_status()
-    assert (status.cause, status.conflicting_peers) == ("diverged", [3, 4])
-    assert "runs on peers 3, 4" in process.call_peer(process.peer.submit_recovery, plan)
-    assert {get_status(simulation, index).cause for index in (3, 4)} == {"no_quorum"}
-
-    simulation.stop_peers([3, 4])
-    simulation.scheduler.advance_time(30)
-    assert process.peer.requests.get_status().cause == "no_quorum"
-    assert process.call_peer(process.peer.submit_recovery, plan) == ""
+    simulation.start_peers([1, 2])
+    simulation.wait_for_catch_up(range(4), TIMEOUT_SECONDS)

@@ -85,10 +85,9 @@ def test_phones_get_no_poll_and_are_no_cause_to_bypass_a_relay():
         )
     )
     visit_in_turn(simulation, PHONES[-1:])
-    assert recipients and recipients <= set(ALWAYS_ON)
     admit_votes(simulation, range(QUORUM))
     simulation.wait_for_round(1, TIMEOUT_SECONDS)
     simulation.wait_for_catch_up(PHONES[:12], 1)
 
-    assert recipients >= set(PHONES[:12])
+    assert recipients and recipients <= set(ALWAYS_ON)
     assert not simulation.count_marks()[Mark.RELAY_BYPASSED]

@@ -31,7 +31,7 @@ def limit_pages(simulation, monkeypatch, peer):
 
 
 def start_with_missed_rounds():
-    members = [build_member(i, is_intermittent=i == PHONE) for i in range(4)]
+    members = [build_member(i, accepts_inbound=i != PHONE) for i in range(4)]
     simulation = start_network(members, FIXED_RATES)
     simulation.stop_peers([PHONE])
     for _ in range(ROUND_COUNT):
@@ -70,7 +70,7 @@ def test_phone_catches_up_over_several_short_visits(monkeypatch, interruption):
 
 def test_joined_peer_with_an_empty_disk_catches_up_after_a_key_rotation(monkeypatch):
     simulation = start_network(1, FIXED_RATES)
-    simulation.add_node(build_member(1, is_intermittent=True))
+    simulation.add_node(build_member(1, accepts_inbound=False))
     simulation.start_peers([1])
     simulation.wait_for_catch_up([1], TIMEOUT_SECONDS)
     process = simulation.nodes[0].process

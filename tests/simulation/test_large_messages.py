@@ -31,9 +31,11 @@ def scale_limits(monkeypatch):
     monkeypatch.setattr(fragment_sender, "MAX_MESSAGE_BYTES", MAX_FRAME_BYTES // 8)
 
 
-def start_fleet(server_count, uplink_kbps=0, **settings):
+def start_fleet(server_count, uplink_kbps=0, outbound_only_index=None, **settings):
     members = [
-        build_member(index, uplink_kbps, is_intermittent=index >= server_count)
+        build_member(index, uplink_kbps, accepts_inbound=False)
+        if index == outbound_only_index
+        else build_member(index, uplink_kbps, is_intermittent=index >= server_count)
         for index in range(PEER_COUNT)
     ]
     simulation = start_network(
@@ -64,7 +66,11 @@ def test_partial_tallies_above_the_frame_limit_are_merged():
 
 
 def test_read_continues_with_another_executor_after_the_pages_that_have_arrived():
-    simulation, reader, pages = start_fleet(5), PEER_COUNT - 1, []
+    simulation, reader, pages = (
+        start_fleet(5, outbound_only_index=PEER_COUNT - 1),
+        PEER_COUNT - 1,
+        [],
+    )
     run_staggered_round(simulation)
     simulation.hooks.on_receive.append(
         lambda process, sender, frame: pages.extend(

@@ -1,15 +1,11 @@
-"""trust-1: a modified intermittent phone can do nothing but cast its own vote."""
+"""trust-1: no message of a phone has an effect, and those of a peer's own vote are bounded."""
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from tallynet.consensus.messages import Ballot, Log, Reply
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import Responders
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.dispersal import (
     AdmitRequest,
-    DispersalRequest,
     Fragment,
     StoreFragments,
     Upload,
@@ -23,14 +19,10 @@ from tallynet.protocol.messages.history import (
     HistoryRequest,
 )
 from tallynet.protocol.messages.links import Ping, Pong
-from tallynet.protocol.messages.monitoring import Heartbeat
-from tallynet.protocol.messages.relay import RelayReply
 from tallynet.protocol.messages.reports import CellReport, InputLost
-from tallynet.protocol.messages.tallying import ClosedSetReply, FragmentsReply, RestoreRequest
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.confirmations import ConfirmationState
 from tallynet.protocol.records.decision import Decision, Final
-from tallynet.protocol.records.handover import HandoverEvidence
 from tallynet.protocol.replication.freshness_requests import MAX_REQUESTS_PER_SENDER
 from tallynet.protocol.services.dispersal.vote_quota import MAX_VECTORS_PER_VOTER
 from tallynet.simulation.client import build_vote
@@ -56,8 +48,13 @@ OWN, SERVER_SET = PeerSet.from_indices([PHONE]), PeerSet.from_indices(SERVERS)
 VOTE_ID = get_vote_id(bytes(32))
 
 
-def start_fleet():
-    members = [build_member(i, is_intermittent=i in PHONES) for i in range(PHONES.stop)]
+def start_fleet(is_intermittent=True):
+    members = [
+        build_member(
+            i, accepts_inbound=i in SERVERS, is_intermittent=is_intermittent and i in PHONES
+        )
+        for i in range(PHONES.stop)
+    ]
     simulation = start_network(members, FIXED_RATES, class_count=CLASS_COUNT)
     return simulation, simulation.nodes[0].process.peer
 
@@ -77,9 +74,8 @@ def test_unrequested_history_is_not_adopted(sender):
     assert peer.last_decided_round == 0
 
 
-@pytest.mark.parametrize("sender", [PHONE, 99], ids=["phone", "unregistered"])
-def test_history_is_not_requested_from_a_phone_that_announces_it(sender):
-    simulation, peer = start_fleet()
+def test_history_is_not_requested_from_a_phone_that_announces_it():
+    (simulation, peer), sender = start_fleet(), PHONE
     counts, page = count_sent_messages(simulation), build_false_history(peer)
     for _ in range(20):
         deliver_message(simulation, sender, 0, Ping(page.height))
@@ -129,7 +125,7 @@ def test_fragments_of_one_voter_are_bounded(sender, fragment_bytes, expected_cou
 
 
 def test_uploads_through_all_delegates_share_one_quota_at_each_holder():
-    simulation, peer = start_fleet()
+    simulation, peer = start_fleet(is_intermittent=False)
     codec, epoch = VectorCodec(PROBE_COUNT, CLASS_COUNT, None), peer._history.epoch
     for number in range(60):
         vote = build_vote([number >> bit & 1 for bit in range(PROBE_COUNT)])
@@ -143,7 +139,7 @@ def test_uploads_through_all_delegates_share_one_quota_at_each_holder():
 
 
 def test_requests_of_one_phone_take_bounded_memory():
-    _, peer = start_fleet()
+    _, peer = start_fleet(is_intermittent=False)
     height, now = peer._history.height, peer._clock.now
     for number in range(1_000):
         for message in (
@@ -151,11 +147,9 @@ def test_requests_of_one_phone_take_bounded_memory():
             FreshnessRequest(height, number),
         ):
             peer.handle_message(PHONE, peer.tag_message(message), now)
-        peer.handle_message(PHONE, Upload(height + 1, VOTE_ID, [bytes(100_000)]), now)
 
     assert len(peer._attempt.cell_leader._tracker._receipts) == MAX_VECTORS_PER_VOTER
     assert len(peer._forwarder._levels[0].requests._requests) == MAX_REQUESTS_PER_SENDER
-    assert not peer._dispatcher._early
 
 
 def test_overload_that_a_phone_announces_extends_no_timeout():
@@ -164,44 +158,19 @@ def test_overload_that_a_phone_announces_extends_no_timeout():
     assert peer._detector.delays.compute_detection_delay() == 0
 
 
-def test_phone_may_use_only_the_fields_that_its_own_vote_needs():
-    _, peer = start_fleet()
-    height, node = peer._history.height, peer._history.epoch.layout.get_node(PHONE)
-    ballot = Ballot(1, 0, 0)
-    forbidden_values = [
-        (AdmitRequest(height, VOTE_ID), {"vote_id": None, "quorum_time": 0.0}),
-        (DispersalRequest(height, PHONE, VOTE_ID, {}, NO_PEERS), {"unreachable": SERVER_SET}),
-        (Heartbeat(height, node, NO_PEERS), {"node": 0, "reachable": PeerSet.from_indices([0])}),
-        (
-            FreshnessRequest(height, 1, peers=OWN),
-            {"level": 2, "peers": SERVER_SET, "incarnations": ((PHONE, 1),)},
-        ),
-        (ClosedSetReply(height, height, 0, None, VOTE_ID), {"closed_set": {PHONE: VOTE_ID}}),
-        (
-            FragmentsReply(height, height, PHONE, []),
-            {"fragments": [Fragment(PHONE, VOTE_ID, 0, b"")], "is_restored": True},
-        ),
-        (
-            relay_reply := RelayReply(height, node, True, Reply(ballot), NO_PEERS, True),
-            {
-                "is_accept": False,
-                "unreachable": OWN,
-                "evidence": HandoverEvidence(has_confirmations=True),
-                "reply": Reply(ballot, Responders(OWN)),
-            },
-        ),
-        (relay_reply, {"reply": Reply(ballot, higher_ballot=Ballot(2**61, PHONE, 0))}),
-        (relay_reply, {"reply": Reply(ballot, newer_logs=(Log(ballot, (b"proposal",)),))}),
-    ]
-    for message, values in forbidden_values:
-        assert peer._authorizer.is_authorized(PHONE, message), message
-        for name, value in values.items():
-            changed = replace(message, **{name: value})
-            assert not peer._authorizer.is_authorized(PHONE, changed), changed
+@pytest.mark.parametrize("height_offset", [0, 1])
+def test_message_of_a_phone_is_neither_handled_nor_stored(height_offset):
+    simulation, peer = start_fleet()
+    height, counts = peer._history.height + height_offset, count_sent_messages(simulation)
     for message in (
+        Ping(height),
+        AdmitRequest(height, VOTE_ID),
+        Upload(height, VOTE_ID, [bytes(100_000)]),
+        FreshnessRequest(height, 1, peers=OWN),
         Decided(height + 1, bytes(32)),
         InputLost(height, 1, 0, PHONE),
-        InputLost(height, 1, 0, is_final=True),
-        RestoreRequest(height, height, PHONE, VOTE_ID, 0, NO_PEERS),
     ):
-        assert not peer._authorizer.is_authorized(PHONE, message), message
+        deliver_message(simulation, PHONE, 0, message)  # a reply to it would be a violation
+
+    assert not peer._dispatcher._early and not peer._detector.was_heard(PHONE)
+    assert not counts

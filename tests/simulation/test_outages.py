@@ -172,7 +172,7 @@ def test_holder_fetches_an_admitted_vote_whose_fragment_has_not_reached_it():
 
 @pytest.mark.parametrize("is_aborted", [False, True])
 def test_removed_holders_of_an_earlier_height_leave_no_round_missing(is_aborted):
-    simulation = start_network(6, FIXED_RATES)
+    simulation = start_network(6, FIXED_RATES, has_gateways=True)
     simulation.add_node(build_member(6, is_intermittent=True))
     start_peers(simulation, [6])
     admit_votes(simulation, [6])

@@ -95,9 +95,11 @@ def leave_unadmitted_vector(simulation, voter, holders):
 
 
 def test_refused_vector_is_not_recovered_by_its_only_holder():
-    simulation, servers, phones = start_fleet(6, 11, straggler_timeout_seconds=2.0)
+    simulation, servers, _ = start_fleet(
+        6, 0, outbound_only_count=11, straggler_timeout_seconds=2.0
+    )
     cell, status = simulation.chain.epoch.layout.cells[0], get_status(simulation, 0)
-    roles = {status.cell_leader, status.proposer}
+    phones, roles = cell.other_voters, {status.cell_leader, status.proposer}
     voter = next(phone for phone in phones if next(cell.iterate_holders(phone)) not in roles)
     holder = next(cell.iterate_holders(voter))
     cut = leave_unadmitted_vector(simulation, voter, [holder])
@@ -125,8 +127,8 @@ def test_refused_vector_is_not_recovered_by_its_only_holder():
 
 
 def test_logged_vector_is_recovered_although_a_cut_off_minority_has_another():
-    simulation, servers, (voter,) = start_fleet(7, 1, outbound_only_count=10)
-    status = get_status(simulation, 0)
+    simulation, servers, _ = start_fleet(7, 0, outbound_only_count=11)
+    status, voter = get_status(simulation, 0), 17
     minority = [peer for peer in servers if peer not in (status.cell_leader, status.proposer)][:2]
     assert len(minority) >= simulation.chain.epoch.layout.slice_count
     cut = leave_unadmitted_vector(simulation, voter, minority)

@@ -27,6 +27,7 @@ from tests.simulation.support import (
     start_network,
     start_peers,
     submit_votes,
+    unlist_servers,
 )
 
 OLD_SERVER, NEW_SERVERS = 0, [1, 2, 3]
@@ -256,13 +257,12 @@ def test_acknowledged_vote_of_a_sleeping_phone_survives_the_replacement_of_its_h
     simulation.stop_peers(range(1, 5))
     simulation.network.lost_types = {FragmentsReply, StoreFragments}  # nothing is recovered
     join_peers(simulation, 1)
+    unlist_servers(simulation, [OLD_SERVER])
     submit_removals(simulation, 5, [OLD_SERVER])
     simulation.scheduler.advance_time(200)
     simulation.network.lost_types = set()
     wait_for_removal(simulation, [OLD_SERVER])
     simulation.stop_peers([OLD_SERVER])
-    for phone in (2, 3):
-        simulation.nodes[phone].contacts = {5: simulation.nodes[5].member}
     start_peers(simulation, [2, 3])
 
     assert 1 in run_round(simulation, [2, 3, 5]).counted
@@ -381,7 +381,7 @@ def test_minority_does_not_become_a_quorum_by_removals(batch_size):
 @pytest.mark.parametrize("round_count", [0, 1])
 def test_minority_does_not_become_a_quorum_by_removing_recent_joins(genesis_count, round_count):
     members = [build_member(index, is_intermittent=index >= 5) for index in range(20)]
-    simulation = start_network(members[:genesis_count], FIXED_RATES)
+    simulation = start_network(members[:genesis_count], FIXED_RATES, has_gateways=True)
     for member in members[genesis_count:]:
         simulation.add_node(member)
     start_peers(simulation, range(genesis_count, 20))
@@ -548,7 +548,10 @@ def test_unsigned_removal_that_an_earlier_release_has_dropped_stays_dropped(monk
 def test_change_from_a_phone_passes_leaders_that_reach_no_other_server(
     change, server_count, leader_count, is_voting
 ):
-    members = [build_member(index, is_intermittent=index >= server_count) for index in range(12)]
+    members = [
+        build_member(i, accepts_inbound=i < server_count, is_intermittent=i > server_count)
+        for i in range(12)
+    ]
     simulation = start_network(members, FIXED_RATES)
     epoch = simulation.chain.epoch
     leaders = list(epoch.layout.cells[0].iterate_leaders(epoch.height))[:leader_count]

@@ -169,7 +169,7 @@ def test_second_vector_is_refused_in_the_open_round_after_a_lost_disk():
 
 @pytest.mark.parametrize("is_disk_lost", [False, True])
 def test_vote_whose_holders_are_all_gone_gets_a_definite_answer(is_disk_lost):
-    members = [build_member(index, is_intermittent=index == 12) for index in range(13)]
+    members = [build_member(index, accepts_inbound=index != 12) for index in range(13)]
     simulation = start_network(members, holders_per_cell=3)
     simulation.clients[12].set_vector(1, FIRST)
     cell = simulation.chain.epoch.layout.get_cell(12)

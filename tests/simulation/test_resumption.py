@@ -15,7 +15,6 @@ from tests.simulation.support import (
     run_round,
     start_network,
     start_peers,
-    submit_recovery,
 )
 from tests.simulation.test_damage import destroy_rows
 
@@ -84,11 +83,13 @@ def test_round_becomes_final_after_both_backups_have_yielded_their_roles():
 
 
 def test_only_server_loads_a_decision_behind_the_gap_that_no_phone_has():
-    simulation, phones = start_fleet(1, 2), [1, 2]
+    members = [build_member(i, accepts_inbound=i == 0, is_intermittent=i > 1) for i in range(5)]
+    simulation, phones = start_network(members, FIXED_RATES), [2, 3, 4]
     for _ in range(11):
-        run_round(simulation, range(3))
-    admit_votes(simulation, phones)
+        run_round(simulation, range(5))
+    admit_votes(simulation, [1, *phones])
     simulation.stop_peers(phones)
+    backup = simulation.nodes[1].storage.copy_contents()
     admit_votes(simulation, [0])
     simulation.wait_until(
         lambda: get_status(simulation, 0).cause == "waiting_for_confirmations",
@@ -97,11 +98,8 @@ def test_only_server_loads_a_decision_behind_the_gap_that_no_phone_has():
     )
     simulation.scheduler.advance_time(3)  # for its fsync
     destroy_rows(simulation, 0, Key(Table.DECISION, 3))
+    simulation.nodes[1].replace_storage(backup)
 
-    simulation.start_peers(range(3))
-    simulation.scheduler.advance_time(10)
-    assert "has later decisions" in submit_recovery(simulation, 0)
-    simulation.wait_for_catch_up(range(3), TIMEOUT_SECONDS - 10)
-
-    assert len(simulation.wait_for_round(12, TIMEOUT_SECONDS).counted) == 3
-    assert run_round(simulation, range(3)).decision.round_number == 13
+    start_peers(simulation, range(5))
+    assert len(simulation.wait_for_round(12, TIMEOUT_SECONDS).counted) == 5
+    assert run_round(simulation, range(5)).decision.round_number == 13

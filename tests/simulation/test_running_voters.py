@@ -21,6 +21,12 @@ KINDS = {
 LATE_SECONDS = 24  # after the quorum; the straggler timeout is 30 s
 
 
+def find_server(simulation, voter):
+    """Return the one that knows whether `voter` is running: its cell's leader, or its gateway."""
+    phone = simulation.nodes[voter].process.phone
+    return phone.list_gateways()[0] if phone else get_status(simulation, voter).cell_leader
+
+
 def start_with_late_voter(kind="outbound_only", server_count=8):
     """Return a simulation and its last peer."""
     members = [*map(build_member, range(server_count)), build_member(server_count, **KINDS[kind])]
@@ -39,7 +45,7 @@ def test_reset_long_after_the_first_vote_excludes_no_voter(kind):
     simulation, voter = start_with_late_voter(kind)
     admit_votes(simulation, range(voter))
     simulation.scheduler.advance_time(5)
-    simulation.network.fail_connection(get_status(simulation, voter).cell_leader, voter)
+    simulation.network.fail_connection(find_server(simulation, voter), voter)
 
     assert_late_vote_counts(simulation, voter, LATE_SECONDS - 5)
 
@@ -50,7 +56,7 @@ def test_reset_that_only_the_leader_sees_excludes_no_voter(kind):
     admit_votes(simulation, range(voter))
     simulation.scheduler.advance_time(3)
     cut = simulation.cut_off_peers([voter])
-    simulation.network.fail_connection(get_status(simulation, voter).cell_leader, voter)
+    simulation.network.fail_connection(find_server(simulation, voter), voter)
     simulation.scheduler.advance_time(0.1)
     simulation.network.remove_cut(cut)
 

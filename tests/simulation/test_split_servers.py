@@ -202,9 +202,10 @@ def test_holder_that_has_rolled_back_does_not_hide_the_vote_of_the_other():
 
 
 def test_partly_connected_holder_blocks_no_round():
-    simulation, (holder, *servers), phones = start_fleet(3, 14, outbound_only_count=4)
+    simulation, (holder, *servers), _ = start_fleet(3, 0, outbound_only_count=18)
+    phones = list(range(7, 21))
     simulation.stop_peers(servers)
-    cut_links(simulation, [holder], servers + phones[6:])
+    cut_links(simulation, [holder], servers + phones[8:])
     admit_votes(simulation, [holder, 3, 4, 5, 6, *phones[:6]])
     simulation.stop_peers(phones[:6])
     start_peers(simulation, servers)
@@ -219,7 +220,7 @@ def start_behind_slow_phone(uplink_kbps, holder, phone_count):
     voters = range(phones.stop, phones.stop + len(omitted))
     rates = [uplink_kbps if index in phones else 20_000 for index in range(voters.stop)]
     members = [
-        build_member(index, rate, accepts_inbound=index <= holder, is_intermittent=index in voters)
+        build_member(index, rate, accepts_inbound=index <= holder)
         for index, rate in enumerate(rates)
     ]
     genesis = build_genesis(Settings(probe_count=50_000, class_count=32_000), members)

@@ -6,12 +6,12 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.messages.history import HistoryPage
 from tallynet.protocol.messages.links import Ping, Pong
-from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     cut_links,
+    get_status,
     run_round,
     start_network,
     submit_recovery,
@@ -22,7 +22,7 @@ SERVERS, PHONE = range(32), 32
 
 def lose_servers(survivor):
     """Return the process of `survivor`, which lacks the round that only the phone has."""
-    members = [build_member(i, is_intermittent=i == PHONE) for i in range(PHONE + 1)]
+    members = [build_member(i, accepts_inbound=i != PHONE) for i in range(PHONE + 1)]
     simulation = start_network(members, FIXED_RATES, holders_per_cell=4)
     simulation.stop_peers([survivor])
     run_round(simulation, {*SERVERS, PHONE} - {survivor})
@@ -36,13 +36,7 @@ def lose_servers(survivor):
 @pytest.mark.parametrize("survivor", [3, 14, 25])
 def test_isolated_phone_finds_the_surviving_server_within_a_minute(survivor):
     simulation, process = lose_servers(survivor)
-    simulation.scheduler.advance_time(55)
-    assert process.peer.last_decided_round == 0
-
-    obstacle = submit_recovery(simulation, survivor, sorted(set(SERVERS) - {survivor}))
-
-    assert f"peer {PHONE} has later" in obstacle
-    simulation.wait_until(lambda: process.peer.last_decided_round == 1, 5, "round 1")
+    simulation.wait_until(lambda: process.peer.last_decided_round == 1, 60, "round 1")
 
 
 def test_recovery_waits_for_the_decisions_that_a_phone_has_announced():
@@ -61,7 +55,7 @@ def test_recovery_waits_for_the_decisions_that_a_phone_has_announced():
 
 def test_recovery_waits_for_the_decisions_that_another_survivor_is_fetching():
     phone, lost_servers = 7, range(2, 7)
-    simulation = start_network([build_member(i, is_intermittent=i == phone) for i in range(8)])
+    simulation = start_network([build_member(i, accepts_inbound=i != phone) for i in range(8)])
     simulation.stop_peers([0, 1])
     run_round(simulation, [*lost_servers, phone])
     simulation.stop_peers(lost_servers)
@@ -78,12 +72,13 @@ def test_recovery_waits_for_the_decisions_that_another_survivor_is_fetching():
     removals = tuple(simulation.sign_change(Removal(server)) for server in lost_servers)
     plan = RecoveryPlan(PeerSet.from_indices(lost_servers), removals, ())
     process = simulation.nodes[0].process
+    height = get_status(simulation, 0).height
     for _ in range(40):
-        obstacle = process.call_peer(process.peer.submit_recovery, plan)
+        process.call_peer(process.peer.submit_recovery, plan)
         process.request_flush()
         simulation.scheduler.advance_time(1)
 
-    assert f"peer {phone} has later decisions" in obstacle
+    assert get_status(simulation, 0).height == get_status(simulation, 1).height == height
 
     simulation.hooks.on_send.remove(delay_pages)
     for _ in range(20):
@@ -92,19 +87,3 @@ def test_recovery_waits_for_the_decisions_that_another_survivor_is_fetching():
         if process.peer.last_decided_round:
             break
     assert process.peer.last_decided_round == 1
-
-
-def test_recovery_asks_a_running_phone_after_one_that_has_vanished():
-    simulation = start_network([build_member(i, is_intermittent=i > 0) for i in range(4)])
-    run_round(simulation, range(4))
-    simulation.wipe_peer(0)
-    simulation.start_peers([0])
-    simulation.scheduler.advance_time(30)
-    peer = simulation.nodes[0].process.peer
-    first, _, last = peer._sources._phone_heights
-    simulation.cut_off_peers([first, last])
-    simulation.network.lost_types = {Heartbeat}  # so the running phone does not announce it again
-
-    while not peer.last_decided_round:
-        assert "has later decisions" in submit_recovery(simulation, 0)
-        simulation.scheduler.advance_time(0.5)

@@ -36,7 +36,9 @@ def start_with_late_voter(kind=KINDS[0]):
 
 def wait_for_close(simulation, timeout_seconds):
     def is_closed():
-        attempts = (process.peer._attempt for process in simulation.list_processes())
+        attempts = (
+            process.peer._attempt for process in simulation.list_processes() if not process.phone
+        )
         return simulation.last_final_round or any(a and a.store.get_closed_set(0) for a in attempts)
 
     simulation.wait_until(is_closed, timeout_seconds, "the close")
@@ -178,7 +180,7 @@ def test_leader_waits_for_a_voter_that_addresses_only_its_backup():
 
 
 def test_round_that_is_far_from_its_quorum_or_old_requests_no_lease():
-    members = [build_member(index, is_intermittent=index >= 5) for index in range(20)]
+    members = [build_member(index, accepts_inbound=index < 5) for index in range(20)]
     simulation = start_network(members, FIXED_RATES)
     counts = count_sent_messages(simulation)
     admit_votes(simulation, range(9))
@@ -189,7 +191,7 @@ def test_round_that_is_far_from_its_quorum_or_old_requests_no_lease():
 
 
 def test_renewals_end_in_a_round_that_stays_open():
-    members = [build_member(index, is_intermittent=index >= 5) for index in range(10)]
+    members = [build_member(index, accepts_inbound=index < 5) for index in range(10)]
     simulation = start_network(members, FIXED_RATES)
     counts = count_sent_messages(simulation)
     admit_votes(simulation, range(5))

@@ -83,7 +83,7 @@ cluster.add_command(recover_without_quorum)
 @click.option(
     "--gateway-port",
     type=PORT,
-    help="Serve phones over HTTPS from the first 15 servers. Those of one host count up from it.",
+    help="Serve phones on this port, not on the peers' own. Servers of one host count up from it.",
 )
 @click.option("--probes", "probe_count", default=DEFAULTS.probe_count, help="Length of a vote.")
 @click.option("--classes", "class_count", default=DEFAULTS.class_count, help="Number of classes.")
@@ -121,6 +121,11 @@ cluster.add_command(recover_without_quorum)
     "target_timeout_seconds",
     default=DEFAULTS.target_timeout_seconds,
     help="Seconds after the quorum at which a round stops waiting for the target.",
+)
+@click.option(
+    "--expire-after-rounds",
+    default=DEFAULTS.expire_after_rounds,
+    help="Final rounds after which an absent phone stops counting, until it returns. 0: never.",
 )
 @click.option(
     "--cohort-minimum-percent",
@@ -186,7 +191,7 @@ def initialize_cluster(
         f"Created {format_count(len(entries), 'peer')} in {directory}.\n"
         f"{directory / OPERATOR_KEY_NAME} signs joins and removals; copy it to no peer."
     )
-    if gateway_port is not None:
+    if gateway_port is not None or any(entry.intermittent for entry in entries):
         click.echo(
             f"Phones need {directory / SERVER_LIST_NAME}. {directory / AUTHORITY_KEY_NAME} signs "
             "later lists; keep it like the operator key."

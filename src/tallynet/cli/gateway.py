@@ -7,20 +7,24 @@ import click
 from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE, PORT, SECONDS
 from tallynet.cli.signing import check_output_path
 from tallynet.client import Client
-from tallynet.cluster.gateway_authority import GatewayAuthority, read_tls_root
-from tallynet.cluster.gateways import GatewayRequest, enable_gateway
+from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority, read_tls_root
+from tallynet.cluster.gateways import (
+    REQUEST_NAME,
+    GatewayRequest,
+    enable_cluster_gateways,
+    enable_gateway,
+)
+from tallynet.cluster.manifest import PEERS_NAME, load_cluster
 from tallynet.cluster.server_lists import sign_server_list, submit_server_list
 from tallynet.cluster.signer import open_signer
 from tallynet.cluster.tickets import issue_tickets
 from tallynet.formatting import format_peers
 from tallynet.runtime.directory import SERVER_LIST_NAME
-from tallynet.runtime.documents import read_document, write_document
+from tallynet.runtime.documents import read_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, GatewayConfig
 from tallynet.voter_protocol.fields import INDEX
 from tallynet.voter_protocol.statements import Ticket
-
-REQUEST_NAME = "gateway-request.json"
 
 directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)
 peer_argument = click.argument("peer_directory", type=EXISTING_DIRECTORY)
@@ -33,15 +37,32 @@ def gateway() -> None:
 
 @gateway.command("enable")
 @peer_argument
-@click.option("--port", type=PORT, required=True, help="Port on which the gateway listens.")
+@click.option("--port", type=PORT, help="Port for phones, if it is not that of the peer.")
 @click.option("--url", default="", help="URL for phones, if it is not https://HOST:PORT.")
-def enable_peer(peer_directory: Path, port: int, url: str) -> None:
+def enable_peer(peer_directory: Path, port: int | None, url: str) -> None:
     """Make the server of PEER_DIRECTORY a gateway, from its next start."""
-    request = enable_gateway(peer_directory, GatewayConfig(port=port), url)
-    write_document(path := peer_directory / REQUEST_NAME, request)
+    enable_gateway(peer_directory, GatewayConfig(port=port), url)
+    path = peer_directory / REQUEST_NAME
     click.echo(
         f"Wrote {path}, for `tallynet gateway certify` and `gateway publish --add`.\n"
         f"The peer needs {peer_directory / TLS_CERTIFICATE_NAME} before it starts again."
+    )
+
+
+@gateway.command("init")
+@directory_argument
+def initialize_gateways(directory: Path) -> None:
+    """Enable and certify the first 15 servers whose directories are in the cluster DIRECTORY.
+
+    A network of release 0.2.0 or earlier needs it for its phones, and then `gateway publish`.
+    """
+    cluster = load_cluster(directory)
+    with open_signer(directory):
+        indices = enable_cluster_gateways(cluster, GatewayAuthority(directory))
+    click.echo(
+        f"New gateways: {format_peers(indices) if indices else 'none'}. Start or restart them, "
+        f"then run `tallynet gateway publish`. Keep {directory / AUTHORITY_KEY_NAME} like the "
+        "operator key."
     )
 
 
@@ -90,10 +111,15 @@ def publish_list(
     first_replaced_round: int | None,
     timeout: float,
 ) -> None:
-    """Sign the next server list, and submit it through the running peer of PEER_DIRECTORY."""
+    """Sign the next server list, and submit it through the running peer of PEER_DIRECTORY.
+
+    A first list without --add has the gateways of `gateway init`.
+    """
     if tls_root is not None and platform_tls:
         raise click.UsageError("Give at most one of --tls-root and --platform-tls.")
     root = b"" if platform_tls else None if tls_root is None else read_tls_root(tls_root)
+    if not (request_paths or (directory / SERVER_LIST_NAME).exists()):  # after `gateway init`
+        request_paths = tuple(sorted(directory.glob(f"{PEERS_NAME}/*/{REQUEST_NAME}")))
     added = [read_document(path, GatewayRequest) for path in request_paths]
     client = Client.from_peer_directory(peer_directory)
     orders = sign_server_list(directory, client, added, removed, root, first_replaced_round or 0)

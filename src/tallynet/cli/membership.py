@@ -57,6 +57,7 @@ def membership() -> None:
     is_flag=True,
     help="The device is often off. It votes, but the network does not need it to be online.",
 )
+@click.option("--non-voting", is_flag=True, help="No round waits for the vote of this server.")
 def request_certificate(peer_directory: Path, host: str, cohort: str, **fields: Any) -> None:
     """On a device: create a key and a join request in the new PEER_DIRECTORY."""
     entry = roster.RosterEntry(

@@ -6,7 +6,7 @@ from typing import Any
 import click
 
 from tallynet.runtime.listen_options import ListenOptions, SocketAddress
-from tallynet.runtime.process import run_peer
+from tallynet.runtime.process import optimize_imports
 
 _PEER_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 
@@ -47,7 +47,10 @@ def peer() -> None:
 )
 def run_in_foreground(peer_directory: Path, **listen_options: Any) -> None:
     """Run the peer of PEER_DIRECTORY in the foreground, until SIGTERM or Ctrl-C."""
-    run_peer(peer_directory, ListenOptions(**listen_options))
+    with optimize_imports():
+        from tallynet.runtime.service import serve_peer
+        from tallynet.service_selection import select_service
+    serve_peer(peer_directory, ListenOptions(**listen_options), select_service)
 
 
 @peer.command("backup")
@@ -58,7 +61,7 @@ def write_backup(peer_directory: Path, output_directory: Path) -> None:
 
     The copy has the peer's private key. It counts as a lost disk when it is restored.
     """
-    # This module imports NumPy, which `run_peer` configures first.
+    # This module imports NumPy, which `peer run` configures first.
     from tallynet.runtime.backup import back_up_peer
 
     back_up_peer(peer_directory, output_directory)
@@ -69,7 +72,7 @@ def write_backup(peer_directory: Path, output_directory: Path) -> None:
 @click.argument("peer_directory", type=_PEER_DIRECTORY)
 def print_read_token(peer_directory: Path) -> None:
     """Print a token that can read the API of the peer of PEER_DIRECTORY, but not vote."""
-    # These modules import NumPy, which `run_peer` configures first.
+    # These modules import NumPy, which `peer run` configures first.
     from tallynet.runtime.api.tokens import derive_read_token
     from tallynet.runtime.directory import load_peer_config
 

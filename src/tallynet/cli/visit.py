@@ -51,7 +51,7 @@ def visit_gateways(
 ) -> None:
     """As the phone of PEER_DIRECTORY: fetch new labels, confirm or vote, and exit.
 
-    It needs no running peer. Final labels are written to PEER_DIRECTORY/labels/ROUND.npz.
+    It needs no running peer. Final labels are written to PEER_DIRECTORY/state/labels/ROUND.npz.
     """
     application = _FixedVote(peer_directory, vote)
     print_report(Phone(peer_directory).run_visit(application, timeout, backlog))

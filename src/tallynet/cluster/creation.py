@@ -38,6 +38,7 @@ def build_member(index: int, public_key: bytes, entry: RosterEntry) -> Member:
         cohort=entry.cohort,
         accepts_inbound=not (entry.outbound_only or entry.host in UNSPECIFIED_HOSTS),
         is_intermittent=entry.intermittent,
+        is_non_voting=entry.non_voting,
     )
 
 
@@ -54,7 +55,7 @@ def create_cluster(
 ) -> Cluster:
     """Create the keys and the directory of every peer. A failure leaves `directory` unchanged.
 
-    With `gateway_port`, the first servers are gateways, and intermittent peers can be their phones.
+    The first servers are gateways: on their peers' ports, or on those from `gateway_port` on.
     """
     validate_reachability(roster)
     with stage_directory(directory) as staging_path:
@@ -63,13 +64,10 @@ def create_cluster(
         members = tuple(
             build_member(index, keys[index].public_key, entry) for index, entry in enumerate(roster)
         )
-        gateways, server_list = None, b""
-        if gateway_port is not None:
-            ports = assign_gateway_ports(roster, gateway_port)
-            members = tuple(map(add_signing_key, members, keys))
-            gateways = InitialGateways(staging_path, members, keys, ports, settings)
-            server_list = gateways.server_list
-        genesis = Genesis(settings, operator_key.public_key, members, server_list)
+        ports = assign_gateway_ports(roster, gateway_port)
+        members = tuple(map(add_signing_key, members, keys))
+        gateways = InitialGateways(staging_path, members, keys, ports, settings)
+        genesis = Genesis(settings, operator_key.public_key, members, gateways.server_list)
         genesis_digest, genesis_writer = genesis.compute_digest(), GenesisWriter(genesis.encoded)
         (staging_path / PEERS_NAME).mkdir()
         peers: list[PeerEntry] = []
@@ -79,8 +77,7 @@ def create_cluster(
             path = staging_path / peers[-1].directory
             write_peer_files(path, config, key.private_key, genesis_digest)
             genesis_writer.write_copy(path / GENESIS_NAME)
-            if gateways is not None:
-                gateways.write_peer_files(path, member, key.private_key)
+            gateways.write_peer_files(path, member, key.private_key)
             if len(peers) == 1:
                 require_space(path, len(roster) - 1, directory)
         write_manifest(staging_path, peers)

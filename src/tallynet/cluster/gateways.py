@@ -4,7 +4,7 @@ import itertools
 import secrets
 import urllib.parse
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from cryptography.hazmat.primitives import serialization
@@ -12,11 +12,17 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tallynet.cluster.gateway_authority import GatewayAuthority
+from tallynet.cluster.manifest import Cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, MAX_PORT, RosterEntry, normalize_host
 from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member, Settings
-from tallynet.runtime.directory import SERVER_LIST_NAME, TICKET_NAME, load_peer_directory
+from tallynet.runtime.directory import (
+    SERVER_LIST_NAME,
+    TICKET_NAME,
+    load_peer_config,
+    load_peer_directory,
+)
 from tallynet.runtime.documents import write_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, create_file, replace_file
 from tallynet.runtime.gateway.config import (
@@ -24,12 +30,14 @@ from tallynet.runtime.gateway.config import (
     TLS_CERTIFICATE_NAME,
     TLS_KEY_NAME,
     GatewayConfig,
+    read_gateway_config,
 )
 from tallynet.runtime.keys import KeyPair
 from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed
 from tallynet.voter_protocol.keys import derive_signing_key, load_public_key
 from tallynet.voter_protocol.statements import MAX_SERVER_COUNT, Server, ServerList, Ticket
 
+REQUEST_NAME = "gateway-request.json"
 _TLS_PURPOSE = "TLS server"
 
 
@@ -61,10 +69,14 @@ def parse_url_host(url: str) -> str:
     return normalize_host(parts.hostname)
 
 
-def build_request(member: Member, private_key: bytes, port: int, url: str = "") -> GatewayRequest:
+def build_request(
+    member: Member, private_key: bytes, port: int | None, url: str = ""
+) -> GatewayRequest:
     host = f"[{member.host}]" if ":" in member.host else member.host
     public_key = derive_signing_key(private_key).public_key
-    server = Server(member.index, public_key, url.rstrip("/") or f"https://{host}:{port}")
+    server = Server(
+        member.index, public_key, url.rstrip("/") or f"https://{host}:{port or member.port}"
+    )
     tls_key = derive_signing_key(private_key, _TLS_PURPOSE)
     return GatewayRequest(server, member.public_key, tls_key.public_key)
 
@@ -76,7 +88,22 @@ def enable_gateway(peer_directory: Path, config: GatewayConfig, url: str = "") -
         raise OperatorError(f"peer {member.index} accepts no connections, so it is no server")
     request = build_request(member, directory.private_key, config.port, url)
     _write_gateway_files(peer_directory, directory.private_key, config)
+    write_document(peer_directory / REQUEST_NAME, request)
     return request
+
+
+def enable_cluster_gateways(cluster: Cluster, authority: GatewayAuthority) -> list[int]:
+    """Enable and certify the first servers of `cluster` that are no gateways yet. Return them."""
+    paths = filter(Path.exists, map(cluster.get_peer_directory, cluster.peers))
+    servers = (path for path in paths if load_peer_config(path).member.is_dialable)
+    indices = []
+    for path in itertools.islice(servers, MAX_SERVER_COUNT):
+        if not (path / TLS_CERTIFICATE_NAME).exists():
+            request = enable_gateway(path, read_gateway_config(path) or GatewayConfig())
+            certificate = request.issue_certificate(authority)
+            replace_file(path / TLS_CERTIFICATE_NAME, certificate, PUBLIC_FILE_MODE)
+            indices.append(request.server.index)
+    return indices
 
 
 def _write_gateway_files(peer_directory: Path, private_key: bytes, config: GatewayConfig) -> None:
@@ -90,9 +117,16 @@ def _write_gateway_files(peer_directory: Path, private_key: bytes, config: Gatew
     write_document(peer_directory / GATEWAY_CONFIG_NAME, config)
 
 
-def assign_gateway_ports(roster: Sequence[RosterEntry], first_port: int) -> dict[int, int]:
-    """Return the port of each of the first servers. Those of one host have consecutive ones."""
+def assign_gateway_ports(
+    roster: Sequence[RosterEntry], first_port: int | None
+) -> Mapping[int, int | None]:
+    """Return the port of each of the first servers. Those of one host have consecutive ones.
+
+    Without `first_port`, each has None, and so serves phones on the port of its peer.
+    """
     servers = ((index, entry) for index, entry in enumerate(roster) if entry.is_dialable)
+    if first_port is None:
+        return {index: None for index, _ in itertools.islice(servers, MAX_SERVER_COUNT)}
     next_ports: defaultdict[str, int] = defaultdict(lambda: first_port)
     used = {(entry.host, entry.port) for entry in roster if entry.is_dialable}
     used |= {(entry.host, entry.api_port) for entry in roster if entry.host == LOOPBACK_HOST}
@@ -122,7 +156,7 @@ class InitialGateways:
         directory: Path,
         members: Sequence[Member],
         keys: Sequence[KeyPair],
-        ports: dict[int, int],
+        ports: Mapping[int, int | None],
         settings: Settings,
     ) -> None:
         self._authority = authority = GatewayAuthority(directory)
@@ -140,6 +174,7 @@ class InitialGateways:
             quorum=count_decision_quorum(len(ports), settings.quorum_percent),
             servers=tuple(request.server for request in self._requests.values()),
             tls_root=authority.tls_root,
+            minimum_label_votes=settings.minimum_label_votes,
         )
         signed = Signed.sign_statement(content, OPERATOR_SIGNER, authority.list_key)
         self.server_list = signed.encode_record()

@@ -36,7 +36,7 @@ def check_machine(cluster: Cluster) -> None:
                 addresses[member.host] = find_own_addresses(member, members)
             for address in addresses[member.host]:
                 _check_port(member.index, "port", address, config.listen_port or member.port)
-                if (gateway := read_gateway_config(directory)) is not None:
+                if (gateway := read_gateway_config(directory)) and gateway.port is not None:
                     _check_port(member.index, "gateway port", address, gateway.port)
         _check_port(member.index, "api_port", LOOPBACK_HOST, config.api_port)
 

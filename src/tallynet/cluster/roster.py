@@ -43,6 +43,7 @@ class RosterEntry(Struct, frozen=True, forbid_unknown_fields=True):
     cohort: str = ""
     outbound_only: bool = False
     intermittent: bool = False  # it counts in the quorum of votes, but need not be online
+    non_voting: bool = False  # it counts in the quorum of votes, but no round waits for it
 
     def __post_init__(self) -> None:
         structs.force_setattr(self, "cohort", normalize_cohort(self.cohort))
@@ -52,6 +53,10 @@ class RosterEntry(Struct, frozen=True, forbid_unknown_fields=True):
             raise RosterError(
                 f"host is {self.host}; expected an address that other peers can connect to, "
                 "unless the peer is outbound-only or intermittent"
+            )
+        if self.non_voting and self.intermittent:
+            raise RosterError(
+                "non_voting and intermittent are both set; expected a server or a phone"
             )
         if self.host == LOOPBACK_HOST and self.port == self.api_port and self.is_dialable:
             raise RosterError(f"port and api_port on host {self.host} are both {self.port}")

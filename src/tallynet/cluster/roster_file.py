@@ -129,6 +129,7 @@ def _parse_entry(columns: list[str], cells: list[str]) -> RosterEntry:
         cohort=values["cohort"],
         outbound_only=_parse_boolean(values, "outbound_only"),
         intermittent=_parse_boolean(values, "intermittent"),
+        non_voting=_parse_boolean(values, "non_voting"),
     )
 
 

@@ -77,6 +77,7 @@ def sign_server_list(
                 count_decision_quorum(len(servers), signer.genesis.settings.quorum_percent),
                 servers,
                 tls_root,
+                signer.genesis.settings.minimum_label_votes,
             )
         except FormatError as error:
             raise OperatorError(f"the server list would be invalid: {error}") from error
@@ -112,8 +113,12 @@ def publish_recovery(
 
     `recovered_round` was undecided when the caller began a recovery; it is 0 without one.
     """
-    genesis = read_genesis(directory)
-    if not read_ledger(directory).build_keyring(Keyring.from_genesis(genesis)).server_lists:
+    genesis, ledger = read_genesis(directory), read_ledger(directory)
+    keyring = ledger.build_keyring(Keyring.from_genesis(genesis))
+    # An enrollment key has a ledger of its own, and the recovery may have reverted its joins.
+    may_have_phones = keyring.has_phones or any(member.is_intermittent for member in ledger.joins)
+    may_have_phones |= any(order.action == "enroll" for order in keyring.orders)
+    if not (keyring.server_lists and may_have_phones):
         return 0
     rounds = (recovered_round, read_network_keyring(genesis, client).first_replaced_round)
     if first_round := min(filter(None, rounds), default=0):

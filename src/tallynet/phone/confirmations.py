@@ -1,9 +1,9 @@
 """`PUT /v1/confirmation`: confirms stored results, checks receipts, and reports forks."""
 
 from tallynet.phone.interface import logger
+from tallynet.phone.platform import ServerError
 from tallynet.phone.session import SERVER_ERRORS, Session
 from tallynet.phone.state import decode_result
-from tallynet.phone.transport import ServerError
 from tallynet.voter_protocol.bodies import Body
 from tallynet.voter_protocol.certificates import Signed, VerificationError, is_receipt_violated
 from tallynet.voter_protocol.statements import Confirmation, Participation, Receipt, Result
@@ -14,21 +14,22 @@ class Confirmer:
         self._session = session
         self._has_sent_evidence = False
 
-    def confirm_result(self, url: str, result_certificate: Signed) -> None:
+    async def confirm_result(self, url: str, result_certificate: Signed) -> None:
         """`result_certificate` must be fsynced."""
         session, state = self._session, self._session.state
         result = decode_result(result_certificate)
         try:
             request = Body(signed=self._sign_confirmation(result))
-            _, answer = session.send_request(url, "confirmation", request)
+            _, answer = await session.send_request(url, "confirmation", request)
         except ServerError as error:
             if error.code == "other_result":
-                self.send_evidence(result_certificate)
+                await self.send_evidence(result_certificate)
             raise
         certificate, participation = session.verify_answer(answer, Participation)
         actual = participation.round_number, participation.voter, participation.decision_hash
         if actual != (result.round_number, state.voter, result.decision_hash):
             raise VerificationError("the participation has another round, voter or decision_hash")
+        state.record_participation(participation, result.attempt)
         session.application.accept_participation(result.round_number, participation.is_counted)
         if (unchecked := state.unchecked) and unchecked.result == result_certificate:
             receipt = Receipt.decode_record(unchecked.receipt.statement)
@@ -44,7 +45,7 @@ class Confirmer:
         state.is_registered = True
         session.save_state()
 
-    def send_evidence(self, result_certificate: Signed) -> None:
+    async def send_evidence(self, result_certificate: Signed) -> None:
         """Show every server the phone's own result, at most once in a visit."""
         if self._has_sent_evidence:
             return
@@ -53,7 +54,7 @@ class Confirmer:
         request = Body(signed=signed, evidence=result_certificate)
         for url in self._session.list_urls():
             try:
-                self._session.send_request(url, "confirmation", request)
+                await self._session.send_request(url, "confirmation", request)
             except SERVER_ERRORS as error:
                 logger.info("%s: %s", url, error)
 

@@ -1,11 +1,10 @@
 """Chooses the servers of one visit, backs off between passes, and keeps the visit's deadline."""
 
-import random
-import time
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 
 from tallynet.phone.interface import RefusedError
-from tallynet.phone.transport import ServerError
+from tallynet.phone.platform import Platform, ServerError
 
 MAX_BACKOFF_SECONDS = 60
 PERMANENT_CODES = (
@@ -13,6 +12,8 @@ PERMANENT_CODES = (
     "invalid_signature",
     "invalid_ticket",
     "labels_lost",
+    "not_permitted",
+    "other_key",
     "other_result",
     "revoked",
     "too_large",
@@ -21,45 +22,64 @@ PERMANENT_CODES = (
 )
 
 
+@dataclass
+class ServerHints:
+    """What outlives a visit."""
+
+    retry_times: dict[str, float] = field(default_factory=dict)  # by URL: `Retry-After` ends
+    last_url: str | None = None  # a running phone stays with it until it fails
+
+
 class Failover:
-    def __init__(self, timeout_seconds: float, retry_times: dict[str, float]) -> None:
-        """`retry_times` has the end of each URL's `Retry-After`, and outlives the visit."""
+    def __init__(
+        self,
+        platform: Platform,
+        hints: ServerHints,
+        timeout_seconds: float,
+        max_backoff_seconds: float = MAX_BACKOFF_SECONDS,
+    ) -> None:
         self.failures: dict[str, str] = {}
-        self._deadline = time.monotonic() + timeout_seconds
-        self._retry_times = retry_times
-        self._random = random.SystemRandom()  # the application may have seeded the shared one
+        self._platform = platform
+        self._hints = hints
+        self._deadline = platform.read_time() + timeout_seconds
+        self._max_backoff_seconds = max_backoff_seconds
         self._failed_urls: set[str] = set()  # in this pass
         self._refusing_urls: dict[str, str] = {}  # by error code
-        self._pass_count = 0
+        self._backoff_seconds = 1.0
 
     @property
     def remaining_seconds(self) -> float:
-        return self._deadline - time.monotonic()
+        return self._deadline - self._platform.read_time()
 
-    def select_server(self, urls: Sequence[str]) -> str | None:
-        """Return a random one that has not failed in this pass, or None at the deadline."""
+    async def select_server(self, urls: Sequence[str]) -> str | None:
+        """Return one that has not failed in this pass, or None at the deadline."""
+        hints, random = self._hints, self._platform.random
         while self.remaining_seconds > 0:
             delays = {url: self.get_retry_delay(url) for url in urls}
             if candidates := [u for u in urls if u not in self._failed_urls and not delays[u]]:
-                return self._random.choice(candidates)
-            self._pass_count += 1
+                if hints.last_url not in candidates:
+                    hints.last_url = random.choice(candidates)
+                return hints.last_url
+            self._backoff_seconds = min(self._max_backoff_seconds, 2 * self._backoff_seconds)
             # The jitter follows `Retry-After`, or all refused phones would return at one instant.
-            jitter = self._random.uniform(0, min(MAX_BACKOFF_SECONDS, 2**self._pass_count))
+            jitter = random.uniform(0, self._backoff_seconds)
             if (delay := min(delays.values()) + jitter) >= self.remaining_seconds:
                 break
-            time.sleep(delay)
+            await self._platform.sleep(delay)
             self._failed_urls.clear()
         return None
 
     def get_retry_delay(self, url: str) -> float:
-        now = time.monotonic()
-        return max(0.0, self._retry_times.get(url, now) - now)
+        now = self._platform.read_time()
+        return max(0.0, self._hints.retry_times.get(url, now) - now)
 
     def record_retry_after(self, url: str, error: ServerError) -> None:
-        self._retry_times[url] = time.monotonic() + error.retry_after_seconds
+        self._hints.retry_times[url] = self._platform.read_time() + error.retry_after_seconds
 
     def record_failure(self, url: str, error: ServerError, server_count: int) -> None:
         self._failed_urls.add(url)
+        if self._hints.last_url == url:
+            self._hints.last_url = None
         if self.remaining_seconds > 0 or url not in self.failures:  # the deadline is no cause
             self.failures[url] = str(error)
         if error.code in PERMANENT_CODES and (

@@ -1,5 +1,6 @@
 """What an application gives to a phone, and gets from it."""
 
+import abc
 import enum
 import logging
 from collections.abc import Sequence
@@ -47,6 +48,14 @@ class Application:
     def report_violation(self, description: str, certificates: Sequence[bytes]) -> None:
         """`certificates`, each an encoded `Signed`, prove that the servers broke a promise."""
         logger.error("%s: %s", description, " ".join(item.hex() for item in certificates))
+
+
+class LabelStore(Application, abc.ABC):
+    """An application that keeps the labels."""
+
+    @abc.abstractmethod
+    def read_labels(self, round_number: int) -> FinalLabels | None:
+        """Return None if the phone has skipped that round, or has not reached it."""
 
 
 class Outcome(enum.Enum):

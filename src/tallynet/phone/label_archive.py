@@ -8,24 +8,30 @@ from pathlib import Path
 import numpy as np
 
 from tallynet.errors import OperatorError
-from tallynet.phone.interface import Application, FinalLabels
-from tallynet.runtime.files import replace_file, sync_directory
+from tallynet.phone.interface import FinalLabels, LabelStore
+from tallynet.runtime.directory import STATE_NAME
+from tallynet.runtime.files import create_private_directory, replace_file, sync_directory
 
 ARCHIVE_NAME = "labels"
 
 
-class LabelArchive(Application):
-    """Writes `labels/ROUND.npz` in `phone_directory`, with the fields of `FinalLabels`."""
+class LabelArchive(LabelStore):
+    """Writes `state/labels/ROUND.npz` in `phone_directory`, with the fields of `FinalLabels`."""
 
-    def __init__(self, phone_directory: Path) -> None:
-        self._directory = phone_directory / ARCHIVE_NAME
+    def __init__(self, phone_directory: Path, retained_count: int | None = None) -> None:
+        """With `retained_count`, the labels of a round delete those that are that much older."""
+        self._directory = phone_directory / STATE_NAME / ARCHIVE_NAME
+        self._retained_count = retained_count
 
     def accept_labels(self, labels: FinalLabels) -> None:
         fields = {name: value for name, value in labels._asdict().items() if value is not None}
         np.savez_compressed(content := io.BytesIO(), allow_pickle=False, **fields)
-        self._directory.mkdir(exist_ok=True)
-        sync_directory(self._directory.parent)
+        create_private_directory(self._directory.parent)
+        create_private_directory(self._directory)
         replace_file(self._get_path(labels.round_number), content.getvalue())
+        for number in self._list_rounds() if self._retained_count else ():
+            if number <= labels.round_number - (self._retained_count or 0):
+                self._get_path(number).unlink()
 
     def discard_rounds(self, first_round: int) -> None:
         for round_number in range(self.find_last_round(), first_round - 1, -1):
@@ -34,11 +40,9 @@ class LabelArchive(Application):
             sync_directory(self._directory)
 
     def find_last_round(self) -> int:
-        stems = (path.stem for path in self._directory.glob("*.npz"))
-        return max(map(int, filter(str.isdecimal, stems)), default=0)
+        return max(self._list_rounds(), default=0)
 
     def read_labels(self, round_number: int) -> FinalLabels | None:
-        """Return None if the phone has skipped that round, or has not reached it."""
         if not (path := self._get_path(round_number)).exists():
             return None
         try:
@@ -47,6 +51,10 @@ class LabelArchive(Application):
             return FinalLabels._make(map(fields.get, FinalLabels._fields))
         except (ValueError, EOFError, zipfile.BadZipFile, zlib.error) as error:
             raise OperatorError(f"{path} is damaged ({error}); delete it to skip it") from error
+
+    def _list_rounds(self) -> list[int]:
+        stems = (path.stem for path in self._directory.glob("*.npz"))
+        return list(map(int, filter(str.isdecimal, stems)))
 
     def _get_path(self, round_number: int) -> Path:
         return self._directory / f"{round_number}.npz"

@@ -2,21 +2,23 @@
 
 import hashlib
 
+from tallynet.phone.interface import FinalLabels
+from tallynet.phone.platform import ServerError
 from tallynet.phone.session import Session
 from tallynet.phone.state import Download, HeldResult, PhoneState
-from tallynet.phone.transport import ServerError
+from tallynet.tally.labels import Labels
 from tallynet.tally.vector import Vector
 from tallynet.voter_protocol.bodies import Body, Status, require_section
-from tallynet.voter_protocol.certificates import VerificationError
+from tallynet.voter_protocol.certificates import Signed, VerificationError
 from tallynet.voter_protocol.codec import PayloadCodec, compute_max_payload_size
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import DecidedResult, FinalResult, Result
 
 
-def fetch_state(session: Session, url: str, backlog: int | None) -> Status:
+async def fetch_state(session: Session, url: str, backlog: int | None) -> Status:
     """Store the answer's result or contradiction, and return its unsigned status."""
     state = session.state
-    _, answer = session.send_request(url, "state", None, **_build_query(state, backlog))
+    _, answer = await session.send_request(url, "state", None, _build_query(state, backlog))
     status = require_section(answer.status, "status")
     if state.contradiction is not None:
         return status
@@ -31,6 +33,38 @@ def fetch_state(session: Session, url: str, backlog: int | None) -> Status:
             f"{status.last_decided_round}",
         )
     return status
+
+
+async def fetch_old_result(session: Session, url: str, round_number: int) -> Signed:
+    """Return the certificate of a round that the phone knows to be final."""
+    query: dict[str, int | str] = {"after": round_number - 1, "decided": 1}
+    _, answer = await session.send_request(url, "state", None, query)
+    return _verify_old_result(session, answer, round_number)[0]
+
+
+async def fetch_old_labels(
+    session: Session, url: str, round_number: int, base: Vector | None
+) -> FinalLabels:
+    """The phone knows the round to be final. `base` has the labels of the previous one."""
+    query: dict[str, int | str] = {"after": round_number - 1, "base": int(base is not None)}
+    _, answer = await session.send_request(url, "state", None, query)
+    _, result = _verify_old_result(session, answer, round_number)
+    has_base = require_section(answer.transfer, "transfer").base_round > 0
+    codec = PayloadCodec(result.task, base if has_base else None)
+    labels = codec.decode_result(require_section(answer.payload, "payload"), result)
+    return describe_labels(result, labels)
+
+
+def describe_labels(result: Result, labels: Labels) -> FinalLabels:
+    counts = result.participant_count, result.registered_count
+    return FinalLabels(result.round_number, *labels, result.decision_hash.hex(), *counts)
+
+
+def _verify_old_result(session: Session, answer: Body, round_number: int) -> tuple[Signed, Result]:
+    certificate, result = session.verify_answer(answer, FinalResult)
+    if result.round_number != round_number:
+        raise VerificationError(f"round_number is {result.round_number}; expected {round_number}")
+    return certificate, result
 
 
 def _build_query(state: PhoneState, backlog: int | None) -> dict[str, int | str]:
@@ -53,6 +87,8 @@ def _accept_result(session: Session, answer: Body, backlog: int | None) -> None:
         state.contradiction = certificate
         session.save_state()
         return
+    if state.imported_result is not None:
+        _check_imported_result(result, *state.imported_result)
     is_final, is_next = isinstance(result, FinalResult), result.round_number == next_round
     if not (is_next or (backlog and is_final and result.round_number > next_round)):
         raise VerificationError(f"round_number is {result.round_number}; expected {next_round}")
@@ -65,6 +101,14 @@ def _accept_result(session: Session, answer: Body, backlog: int | None) -> None:
         held = HeldResult(certificate, _assemble_labels(session, result, answer))
     state.add_result(held)
     session.save_state()
+
+
+def _check_imported_result(result: Result, round_number: int, decision_hash: bytes) -> None:
+    """That result has no certificate, so the phone cannot show it to the servers."""
+    hashes = {round_number: result.decision_hash, round_number + 1: result.previous_decision_hash}
+    if hashes.get(result.round_number, decision_hash) != decision_hash:
+        message = f"the phone's database has another result of round {round_number}"
+        raise ServerError("other_result", message)
 
 
 def _assemble_labels(session: Session, result: Result, answer: Body) -> bytes:

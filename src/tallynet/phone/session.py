@@ -1,14 +1,13 @@
 """What the steps of one visit share: the state, the key, and requests to the gateways."""
 
-import urllib.parse
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from pathlib import Path
 from typing import TypeVar
 
 from tallynet.phone.failover import Failover
-from tallynet.phone.interface import Application
-from tallynet.phone.state import PhoneState, write_state
-from tallynet.phone.transport import HttpsTransport, ServerError
+from tallynet.phone.interface import Application, logger
+from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS, HttpRequest, Platform, ServerError
+from tallynet.phone.state import PhoneState
 from tallynet.voter_protocol.bodies import (
     MAX_LIST_COUNT,
     Body,
@@ -29,6 +28,7 @@ from tallynet.voter_protocol.statements import ServerList, ServerStatement, Stat
 SERVER_ERRORS = (ServerError, FormatError, VerificationError)
 
 _ServerStatement = TypeVar("_ServerStatement", bound=ServerStatement)
+_Result = TypeVar("_Result")
 
 
 class RoundsReplacedError(Exception):
@@ -38,15 +38,14 @@ class RoundsReplacedError(Exception):
 @dataclass(frozen=True)
 class Session:
     state: PhoneState
-    state_path: Path
     shipped_list: ServerList
     key: SigningKey
     application: Application
     failover: Failover
-    transport: HttpsTransport
+    platform: Platform
 
     def save_state(self) -> None:
-        write_state(self.state_path, self.state)
+        self.platform.write_state(self.state)
 
     def sign_statement(self, statement: Statement | bytes) -> Signed:
         return Signed.sign_statement(statement, self.state.voter, self.key)
@@ -54,8 +53,27 @@ class Session:
     def list_urls(self) -> list[str]:
         return [server.url for server in self._get_address_list().servers]
 
-    def send_request(
-        self, url: str, route: str, body: Body | None = None, **query: int | str
+    async def try_servers(self, use_server: Callable[[str], Awaitable[_Result]]) -> _Result | None:
+        """Return the first result of `use_server`, which takes a URL, or None at the deadline."""
+        while url := await self.failover.select_server(self.list_urls()):
+            try:
+                return await use_server(url)
+            except RoundsReplacedError:
+                continue
+            except SERVER_ERRORS as error:
+                logger.info("%s: %s", url, error)
+                if not isinstance(error, ServerError):
+                    error = ServerError("invalid_answer", str(error))
+                self.failover.record_failure(url, error, len(self.list_urls()))
+        return None
+
+    async def send_request(
+        self,
+        url: str,
+        route: str,
+        body: Body | None = None,
+        query: dict[str, int | str] | None = None,
+        socket_timeout_seconds: float = SOCKET_TIMEOUT_SECONDS,
     ) -> tuple[int, Body]:
         """GET, or PUT `body`. Store the server lists of the answer, and return it."""
         content = None if body is None else encode_body(body)
@@ -64,11 +82,17 @@ class Session:
             if timeout_seconds <= 0 or self.failover.get_retry_delay(url):
                 raise ServerError("not_sent", "the deadline or Retry-After forbids a request")
             sequence = self.state.server_list.sequence
-            target = f"{url}/v1/{route}?{urllib.parse.urlencode({'list': sequence, **query})}"
+            request = HttpRequest(
+                url,
+                route,
+                {"list": sequence, **(query or {})},
+                content,
+                self._get_address_list().tls_root,
+                timeout_seconds,
+                socket_timeout_seconds,
+            )
             try:
-                status, data = self.transport.send_request(
-                    target, self._get_address_list().tls_root, content, timeout_seconds
-                )
+                status, data = await self.platform.send_request(request)
             except ServerError as error:
                 self.failover.record_retry_after(url, error)
                 raise

@@ -1,5 +1,6 @@
 """What a phone stores: one checksummed file, which is replaced atomically."""
 
+import contextlib
 import hashlib
 from pathlib import Path
 
@@ -7,13 +8,17 @@ import msgspec
 from msgspec import Struct
 
 from tallynet.errors import OperatorError
-from tallynet.runtime.files import replace_file, sync_directory
+from tallynet.runtime.files import create_private_directory, replace_file, sync_directory
+from tallynet.tally.codec import VectorCodec
 from tallynet.tally.labels import Labels
+from tallynet.tally.vector import Vector, compute_vector_digest
 from tallynet.voter_protocol.certificates import Signed, is_contradiction
 from tallynet.voter_protocol.codec import PayloadCodec
 from tallynet.voter_protocol.statements import (
+    NO_VOTE_ID,
     DecidedResult,
     FinalResult,
+    Participation,
     Result,
     ServerList,
     Task,
@@ -21,7 +26,12 @@ from tallynet.voter_protocol.statements import (
 )
 
 FORMAT_VERSION = 1
+MAX_VOTE_RECORD_COUNT = 1_000  # of about 30 bytes; a repeated vote of these needs no server
 _CHECKSUM_BYTES = 32
+
+
+class DamagedStateError(OperatorError):
+    pass
 
 
 def decode_result(certificate: Signed) -> Result:
@@ -44,6 +54,32 @@ class StoredVote(Struct):
     task: Task
     payload: bytes  # without a base
     receipt: Signed | None = None
+    is_sent: bool = True  # a server may have a part of it
+
+
+class VoteRecord(Struct, array_like=True):
+    """What the servers have certified about the phone's votes in one round."""
+
+    attempts: dict[bytes, int] = {}  # by vote id: the last one that has admitted it
+    is_counted: bool | None = None  # None until a `Participation` has arrived
+    final_attempt: int = 0
+
+
+class SavedSlices(Struct, frozen=True):
+    """A vote in the encoding of a peer, which needs the labels of `reference_round` unless 0."""
+
+    round_number: int
+    digest: bytes
+    reference_round: int
+    slices: list[bytes]
+
+    def decode_vote(self, task: Task, reference: Vector | None) -> StoredVote | None:
+        """Return None if `reference` is not the one that the vote was encoded with."""
+        codec = VectorCodec(task.probe_count, task.class_count, reference)
+        with contextlib.suppress(ValueError):
+            if compute_vector_digest(vector := codec.decode_slices(self.slices)) == self.digest:
+                return StoredVote(task, PayloadCodec(task).encode_payload(Labels(vector)))
+        return None
 
 
 class UncheckedReceipt(Struct, frozen=True):
@@ -59,6 +95,7 @@ class Download(Struct, frozen=True):
 class PhoneState(Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
     server_list: ServerList
+    fetched_list: ServerList | None = None  # it replaces a shipped one that the directory lacks
     voter: int
     is_registered: bool = False
     last_final_round: int = 0
@@ -72,6 +109,30 @@ class PhoneState(Struct, kw_only=True):
     unchecked: UncheckedReceipt | None = None  # until a `Participation` has arrived
     contradiction: Signed | None = None  # a result that contradicts a held one
     violation: tuple[Signed, ...] = ()  # the proof of the last violated receipt
+    vote_records: dict[int, VoteRecord] = {}  # by round
+    # The round and the decision hash of the last result that the phone has stored as a peer.
+    imported_result: tuple[int, bytes] | None = None
+    imported_vote: SavedSlices | None = None  # that it has saved as a peer, in its open round
+
+    def adopt_imported_vote(self, task: Task) -> None:
+        """Call it once the phone has the newest result. The vote is then sent again."""
+        saved, self.imported_vote = self.imported_vote, None
+        is_open = saved and saved.round_number == self.last_final_round + 1
+        if saved and is_open and not (self.vote or self.decided_result):
+            held = self.final_result if saved.reference_round else None
+            self.vote = saved.decode_vote(task, held.decode_labels().vector if held else None)
+
+    def get_vote_record(self, round_number: int) -> VoteRecord:
+        records = self.vote_records
+        if round_number not in records and len(records) >= MAX_VOTE_RECORD_COUNT:
+            del records[min(records)]
+        return records.setdefault(round_number, VoteRecord())
+
+    def record_participation(self, participation: Participation, attempt: int) -> None:
+        record = self.get_vote_record(participation.round_number)
+        record.is_counted, record.final_attempt = participation.is_counted, attempt
+        if participation.vote_id != NO_VOTE_ID:
+            record.attempts[participation.vote_id] = attempt
 
     def find_contradicted(self, result: Result) -> HeldResult | None:
         held = filter(None, (self.final_result, self.decided_result))
@@ -89,6 +150,9 @@ class PhoneState(Struct, kw_only=True):
             self.decided_result = result
 
     def discard_rounds(self, first_round: int) -> None:
+        self.vote_records = {n: item for n, item in self.vote_records.items() if n < first_round}
+        if self.imported_result and self.imported_result[0] >= first_round:
+            self.imported_result = None
         if self.contradiction and decode_result(self.contradiction).round_number >= first_round:
             self.contradiction = None
         if self.unchecked and decode_result(self.unchecked.result).round_number >= first_round:
@@ -109,6 +173,7 @@ class _Versioned(Struct):
 
 
 def write_state(path: Path, state: PhoneState) -> None:
+    create_private_directory(path.parent)
     content = msgspec.msgpack.encode(state)
     replace_file(path, content + hashlib.sha256(content).digest())
 
@@ -117,7 +182,7 @@ def read_state(path: Path) -> PhoneState:
     data = path.read_bytes()
     content, checksum = data[:-_CHECKSUM_BYTES], data[-_CHECKSUM_BYTES:]
     if hashlib.sha256(content).digest() != checksum:
-        raise OperatorError(
+        raise DamagedStateError(
             f"{path} is damaged: its checksum does not match. Without that file, the phone "
             "downloads all results again"
         )

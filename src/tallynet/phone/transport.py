@@ -1,4 +1,4 @@
-"""One HTTPS request at a time, within a timeout."""
+"""HTTPS requests, each within a timeout."""
 
 import contextlib
 import http.client
@@ -9,86 +9,130 @@ import threading
 import urllib.parse
 from http import HTTPStatus
 
+from tallynet.phone.platform import (
+    CONNECT_TIMEOUT_SECONDS,
+    SOCKET_TIMEOUT_SECONDS,
+    HttpRequest,
+    ServerError,
+)
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
+from tallynet.runtime.dialer import Dialer
+from tallynet.runtime.hosts import resolve_host
 from tallynet.voter_protocol.bodies import MAX_ENVELOPE_BYTES
 from tallynet.voter_protocol.codec import compute_max_payload_size
 from tallynet.voter_protocol.statements import Task
 
-SOCKET_TIMEOUT_SECONDS = 15.0  # a server may take 10 s to collect a certificate
 # A server accepts a body for 30 s. The limit also stops one that sends a byte at a time.
 REQUEST_TIMEOUT_SECONDS = 45.0
 MAX_RETRY_AFTER_SECONDS = 3600
 MAX_BODY_BYTES = compute_max_payload_size(Task(MAXIMUM_PROBE_COUNT, 2, "")) + MAX_ENVELOPE_BYTES
+# Of a `Read`, which can be a tally. A server closes a connection after that time.
+READ_TIMEOUT_SECONDS, MAX_READ_BYTES = 120.0, 2**30
 _MAX_ERROR_BYTES = 500
 
 
-class ServerError(Exception):
-    """One server has not completed a request. It is unsigned, so it changes nothing stored."""
-
-    def __init__(self, code: str, message: str, retry_after_seconds: int = 0) -> None:
-        super().__init__(f"{code}: {message}")
-        self.code = code
-        self.message = message
-        self.retry_after_seconds = retry_after_seconds
-
-
 class HttpsTransport:
-    """Keeps the connection to the last server open."""
+    """Keeps its connections to the last server open. Several threads can use it at once."""
 
-    def __init__(self) -> None:
-        self._connection: http.client.HTTPSConnection | None = None
+    def __init__(self, source_host: str = "") -> None:
+        """It connects from `source_host`, if that is an address of this machine."""
+        self._source_host = source_host
+        self._lock = threading.Lock()
         self._endpoint: tuple[str, bytes] | None = None
+        self._idle: list[_Connection] = []
+        self._exchanges: set[_Exchange] = set()
+        self._is_closed = False
 
     def close(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
-        self._connection = None
+        with self._lock:
+            self._is_closed = True
+            self._close_idle_connections()
+            for exchange in self._exchanges:
+                exchange.cancel_request()
 
-    def send_request(
-        self, url: str, tls_root: bytes, body: bytes | None, timeout_seconds: float
-    ) -> tuple[int, bytes]:
-        """GET, or PUT `body`. Return 200 or 202, and the content, which may have been cut short."""
+    def send_request(self, request: HttpRequest) -> tuple[int, bytes]:
+        """See `Platform.send_request`."""
         try:
-            parts = urllib.parse.urlsplit(url)
-            is_reused = self._connection is not None and self._endpoint == (parts.netloc, tls_root)
-            connection = self._connection if is_reused else self._connect(parts.netloc, tls_root)
+            parts = urllib.parse.urlsplit(request.url)
+            connection = self._take_connection(endpoint := (parts.netloc, request.tls_root))
         except (ValueError, ssl.SSLError, http.client.InvalidURL) as error:
             raise ServerError("no_answer", f"the server list is unusable: {error}") from error
-        assert connection is not None
         # The socket's timeout covers neither name resolution nor a slow answer.
-        exchange = _Exchange(connection, f"{parts.path}?{parts.query}", body, is_reused)
-        self._connection = None
+        exchange = _Exchange(connection, parts.path, request)
+        with self._lock:
+            self._exchanges.add(exchange)
+            if self._is_closed:
+                exchange.cancel_request()
+        is_read = request.route == "read"
         try:
             exchange.start()
-            exchange.join(min(timeout_seconds, REQUEST_TIMEOUT_SECONDS))
+            limit = READ_TIMEOUT_SECONDS if is_read else REQUEST_TIMEOUT_SECONDS
+            exchange.join(min(request.timeout_seconds, limit))
         finally:
-            if exchange.is_alive():
-                exchange.cancel_request()
-            elif exchange.is_complete:
-                self._connection = connection
+            with self._lock:
+                self._exchanges.remove(exchange)
+                if exchange.is_alive():
+                    exchange.cancel_request()
+                elif exchange.is_complete and endpoint == self._endpoint and not self._is_closed:
+                    self._idle.append(connection)
+                else:
+                    connection.close()
         status, content = exchange.status, bytes(exchange.content)
         if status == 0:
             raise ServerError("no_answer", exchange.failure)
         if status not in (HTTPStatus.OK, HTTPStatus.ACCEPTED):
-            raise _parse_error(status, content, exchange.retry_after)
+            raise parse_error(status, content, exchange.retry_after)
         return status, content
 
-    def _connect(self, address: str, tls_root: bytes) -> http.client.HTTPSConnection:
-        self.close()
-        self._endpoint = address, tls_root
-        context = ssl.create_default_context(cadata=tls_root or None)
-        return http.client.HTTPSConnection(address, timeout=SOCKET_TIMEOUT_SECONDS, context=context)
+    def _take_connection(self, endpoint: tuple[str, bytes]) -> "_Connection":
+        with self._lock:
+            if endpoint != self._endpoint:
+                self._endpoint = endpoint
+                self._close_idle_connections()
+            if self._idle:
+                return self._idle.pop()
+        return _Connection(*endpoint, self._source_host)
+
+    def _close_idle_connections(self) -> None:
+        while self._idle:
+            self._idle.pop().close()
+
+
+def select_source_address(source_host: str, destination_host: str) -> tuple[str, int] | None:
+    """Return the argument of `socket.create_connection`, as a peer would choose it."""
+    with contextlib.suppress(OSError):
+        dialer = Dialer(resolve_host(source_host) if source_host else [], is_source_required=False)
+        if source := next(
+            filter(None, map(dialer.select_source, resolve_host(destination_host))), ""
+        ):
+            return source, 0
+    return None
+
+
+class _Connection(http.client.HTTPSConnection):
+    def __init__(self, address: str, tls_root: bytes, source_host: str) -> None:
+        self._tls_context = ssl.create_default_context(cadata=tls_root or None)
+        self._source_host = source_host
+        super().__init__(address, context=self._tls_context)
+
+    def connect(self) -> None:
+        """A server that is down costs less time than a handshake on a slow link may take."""
+        source = select_source_address(self._source_host, self.host)
+        address = (self.host, self.port)
+        with socket.create_connection(address, CONNECT_TIMEOUT_SECONDS, source) as tcp_socket:
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            tcp_socket.settimeout(SOCKET_TIMEOUT_SECONDS)
+            self.sock = self._tls_context.wrap_socket(tcp_socket, server_hostname=self.host)
 
 
 class _Exchange(threading.Thread):
     """It closes the connection unless the answer is complete."""
 
-    def __init__(
-        self, connection: http.client.HTTPConnection, path: str, body: bytes | None, is_reused: bool
-    ) -> None:
+    def __init__(self, connection: _Connection, base_path: str, request: HttpRequest) -> None:
         super().__init__(name="tallynet-request", daemon=True)
-        self._connection, self._path, self._body = connection, path, body
-        self._is_reused = is_reused
+        self._connection, self._request = connection, request
+        self._path = f"{base_path}/v1/{request.route}?{urllib.parse.urlencode(request.query)}"
+        self._max_bytes = MAX_READ_BYTES if request.route == "read" else MAX_BODY_BYTES
         self._is_cancelled = False
         self.is_complete = False
         self.status = 0
@@ -109,9 +153,9 @@ class _Exchange(threading.Thread):
                 self.retry_after = response.getheader("Retry-After", "")
                 self.status = response.status
                 while chunk := response.read1(64 * 1024):
-                    if len(self.content) + len(chunk) > MAX_BODY_BYTES:
+                    if len(self.content) + len(chunk) > self._max_bytes:
                         self.status = 0
-                        raise ValueError(f"the answer exceeds {MAX_BODY_BYTES} bytes")
+                        raise ValueError(f"the answer exceeds {self._max_bytes} bytes")
                     self.content += chunk
                 self.is_complete = not (response.length or self._is_cancelled)
         except (OSError, ValueError, http.client.HTTPException) as error:
@@ -121,7 +165,9 @@ class _Exchange(threading.Thread):
             self._connection.close()
 
     def _get_response(self) -> http.client.HTTPResponse:
-        if self._is_reused:  # the server may have closed it while the application computed
+        if (
+            self._connection.sock is not None
+        ):  # the server may have closed it while the application computed
             with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
                 return self._send_request()
             self._connection.close()
@@ -132,15 +178,16 @@ class _Exchange(threading.Thread):
             self._connection.connect()
         if self._is_cancelled:
             raise TimeoutError
-        if self._body is None:
+        self._connection.sock.settimeout(self._request.socket_timeout_seconds)
+        if self._request.body is None:
             self._connection.request("GET", self._path)
         else:
             headers = {"Content-Type": "application/octet-stream"}
-            self._connection.request("PUT", self._path, self._body, headers)
+            self._connection.request("PUT", self._path, self._request.body, headers)
         return self._connection.getresponse()
 
 
-def _parse_error(status: int, content: bytes, retry_after: str) -> ServerError:
+def parse_error(status: int, content: bytes, retry_after: str) -> ServerError:
     delay = int(retry_after) if re.fullmatch("[0-9]{1,9}", retry_after) else 0
     text = content[:_MAX_ERROR_BYTES].decode(errors="replace")
     match = re.fullmatch("([a-z_]+): (.*)", "".join(filter(str.isprintable, text)))

@@ -1,14 +1,15 @@
 """The steps of a visit. After a failure they begin again, at another server."""
 
+from collections.abc import Callable
 from http import HTTPStatus
 
 from tallynet.client import InvalidVoteError, convert_vote
 from tallynet.phone.confirmations import Confirmer
-from tallynet.phone.interface import FinalLabels, Outcome, logger
-from tallynet.phone.results import fetch_state
-from tallynet.phone.session import SERVER_ERRORS, RoundsReplacedError, Session
+from tallynet.phone.interface import Outcome, logger
+from tallynet.phone.platform import ServerError
+from tallynet.phone.results import describe_labels, fetch_state
+from tallynet.phone.session import SERVER_ERRORS, Session
 from tallynet.phone.state import StoredVote, decode_result
-from tallynet.phone.transport import ServerError
 from tallynet.phone.votes import VoteUploader
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import ClassRangeError, check_class_range
@@ -19,57 +20,68 @@ from tallynet.voter_protocol.statements import Task
 
 
 class Visit:
-    def __init__(self, session: Session, ticket: bytes, task: Task, backlog: int | None) -> None:
+    def __init__(
+        self,
+        session: Session,
+        ticket: bytes,
+        task: Task,
+        backlog: int | None,
+        status: Status | None = None,
+        accept_status: Callable[[Status], None] = lambda _: None,
+    ) -> None:
+        """`status` saves the first request, if a server has just sent it and it has nothing new.
+
+        `accept_status` is called once the phone has all results of that status.
+        """
         self._session, self._state = session, session.state
         self._ticket, self._task, self._backlog = ticket, task, backlog
+        self._status, self._accept_status = status, accept_status
         self._confirmer = Confirmer(session)
 
-    def run_steps(self) -> Outcome:
+    async def run_steps(self) -> Outcome:
         self._deliver_labels()
-        failover = self._session.failover
-        while url := failover.select_server(self._session.list_urls()):
-            try:
-                return self._visit_server(url)
-            except RoundsReplacedError:
-                continue
-            except SERVER_ERRORS as error:
-                logger.info("%s: %s", url, error)
-                if not isinstance(error, ServerError):
-                    error = ServerError("invalid_answer", str(error))
-                failover.record_failure(url, error, len(self._session.list_urls()))
+        if outcome := await self._session.try_servers(self._visit_server):
+            return outcome
         return Outcome.FORKED if self._state.contradiction else Outcome.TIMED_OUT
 
-    def _visit_server(self, url: str) -> Outcome:
+    async def _visit_server(self, url: str) -> Outcome:
         state = self._state
-        is_enrolling = not (state.is_registered or self._send_ticket(url))
+        is_enrolling = not (state.is_registered or await self._send_ticket(url))
         try:
-            status = self._fetch_results(url)
+            status, self._status = self._status, None
+            status = status or await self._fetch_results(url)
+            state.adopt_imported_vote(self._task)
+            self._accept_status(status)
             if state.contradiction is not None:
-                return self._report_contradiction(state.contradiction)
+                return await self._report_contradiction(state.contradiction)
             if state.decided_result is None:
-                self._check_final_receipt(url)
-                return self._submit_vote(url, status)
+                await self._check_final_receipt(url)
+                return await self._submit_vote(url, status)
             if not state.is_confirmed:
-                self._confirmer.confirm_result(url, state.decided_result.certificate)
+                await self._confirmer.confirm_result(url, state.decided_result.certificate)
         except ServerError as error:
-            if error.code == "not_registered" and (is_enrolling or not self._send_ticket(url)):
+            if error.code == "not_registered" and (
+                is_enrolling or not await self._send_ticket(url)
+            ):
                 return Outcome.ENROLLING
             raise
         return Outcome.CONFIRMED
 
-    def _send_ticket(self, url: str) -> bool:
+    async def _send_ticket(self, url: str) -> bool:
         """Return whether the phone is registered."""
         request = Body(signed=self._session.sign_statement(self._ticket))
-        is_registered = self._session.send_request(url, "enrollment", request)[0] == HTTPStatus.OK
-        if is_registered and not self._state.is_registered:
-            self._state.is_registered = True
+        status_code, _ = await self._session.send_request(url, "enrollment", request)
+        if (is_registered := status_code == HTTPStatus.OK) != self._state.is_registered:
+            self._state.is_registered = is_registered
             self._session.save_state()
+        if not is_registered:
+            await self._session.platform.register_signing_key()
         return is_registered
 
-    def _fetch_results(self, url: str) -> Status:
+    async def _fetch_results(self, url: str) -> Status:
         state = self._state
         while True:
-            status = fetch_state(self._session, url, self._backlog)
+            status = await fetch_state(self._session, url, self._backlog)
             self._deliver_labels()
             is_current = status.last_decided_round <= state.last_final_round
             if is_current or state.decided_result or state.contradiction:
@@ -77,42 +89,36 @@ class Visit:
 
     def _deliver_labels(self) -> None:
         if self._state.has_undelivered_labels and (held := self._state.final_result):
-            result = held.statement
-            self._session.application.accept_labels(
-                FinalLabels(
-                    result.round_number,
-                    *held.decode_labels(),
-                    result.decision_hash.hex(),
-                    result.participant_count,
-                    result.registered_count,
-                )
-            )
+            labels = describe_labels(held.statement, held.decode_labels())
+            self._session.application.accept_labels(labels)
             self._state.has_undelivered_labels = False
             self._session.save_state()
 
-    def _report_contradiction(self, certificate: Signed) -> Outcome:
+    async def _report_contradiction(self, certificate: Signed) -> Outcome:
         own = self._state.find_contradicted(other := decode_result(certificate))
         assert own is not None
         self._session.application.report_violation(
             f"a result of round {other.round_number} contradicts the stored one",
             [own.certificate.encode_record(), certificate.encode_record()],
         )
-        self._confirmer.send_evidence(own.certificate)
+        await self._confirmer.send_evidence(own.certificate)
         return Outcome.FORKED
 
-    def _check_final_receipt(self, url: str) -> None:
+    async def _check_final_receipt(self, url: str) -> None:
         """A failure must not keep the phone from voting, so the next visit repeats the check."""
         try:
             if self._state.unchecked is not None:
-                self._confirmer.confirm_result(url, self._state.unchecked.result)
+                await self._confirmer.confirm_result(url, self._state.unchecked.result)
         except SERVER_ERRORS as error:
             logger.info("%s: %s", url, error)
 
-    def _submit_vote(self, url: str, status: Status) -> Outcome:
-        is_retry = self._state.vote is not None
+    async def _submit_vote(self, url: str, status: Status) -> Outcome:
         if (vote := self._state.vote or self._store_new_vote(status)) is None:
             return Outcome.NOT_VOTED
-        is_own = VoteUploader(self._session, vote, is_retry).obtain_receipt(url, status.attempt)
+        is_retry, vote.is_sent = vote.is_sent, True
+        is_own = await VoteUploader(self._session, vote, is_retry).obtain_receipt(
+            url, status.attempt
+        )
         return Outcome.VOTED if is_own else Outcome.VOTED_EARLIER
 
     def _store_new_vote(self, status: Status) -> StoredVote | None:
@@ -129,4 +135,5 @@ class Visit:
             raise InvalidVoteError(str(error)) from error
         self._state.vote = StoredVote(task, PayloadCodec(task).encode_payload(Labels(vector)))
         self._session.save_state()
+        self._state.vote.is_sent = False
         return self._state.vote

@@ -4,14 +4,14 @@ from http import HTTPStatus
 
 from msgspec.structs import replace
 
+from tallynet.phone.platform import ServerError
 from tallynet.phone.session import Session
 from tallynet.phone.state import StoredVote
-from tallynet.phone.transport import ServerError
 from tallynet.tally.vector import compute_vector_digest
 from tallynet.voter_protocol.bodies import Body, Transfer, require_section
 from tallynet.voter_protocol.certificates import Signed, VerificationError
 from tallynet.voter_protocol.codec import PayloadCodec
-from tallynet.voter_protocol.statements import Receipt, Vote
+from tallynet.voter_protocol.statements import Receipt, Vote, matches_vote_digest
 
 FIRST_PART_BYTES = 256 * 1024
 RETRY_PART_BYTES = 16 * 1024
@@ -28,27 +28,31 @@ class VoteUploader:
             state.server_list.network_id, state.last_final_round + 1, state.voter, digest, vote.task
         )
 
-    def obtain_receipt(self, url: str, attempt: int) -> bool:
+    async def obtain_receipt(self, url: str, attempt: int) -> bool:
         """Send the vote unless it has a receipt of `attempt`. Return whether that has its id."""
         stored = self._vote.receipt
         receipt = Receipt.decode_record(stored.statement) if stored else None
         if receipt is None or receipt.attempt < attempt:
-            receipt = self._accept_receipt(self._send_vote(url), receipt.attempt if receipt else 0)
-        return receipt.vote_id == self._statement.vote_id
+            receipt = self._accept_receipt(
+                await self._send_vote(url), receipt.attempt if receipt else 0
+            )
+        return matches_vote_digest(receipt.vote_id, self._statement.vote_digest)
 
-    def _send_vote(self, url: str) -> Body:
+    async def _send_vote(self, url: str) -> Body:
         signed, state = self._session.sign_statement(self._statement), self._session.state
         if (base := state.final_result) and base.statement.task == self._vote.task:
             codec = PayloadCodec(self._vote.task, base.decode_labels().vector)
             if len(difference := codec.encode_payload(self._content)) < len(self._vote.payload):
                 try:
-                    return self._send_payload(url, signed, state.last_final_round, difference)
+                    return await self._send_payload(url, signed, state.last_final_round, difference)
                 except ServerError as error:
                     if error.code != "unknown_base":
                         raise
-        return self._send_payload(url, signed, 0, self._vote.payload)
+        return await self._send_payload(url, signed, 0, self._vote.payload)
 
-    def _send_payload(self, url: str, signed: Signed, base_round: int, payload: bytes) -> Body:
+    async def _send_payload(
+        self, url: str, signed: Signed, base_round: int, payload: bytes
+    ) -> Body:
         transfer = Transfer.describe_payload(payload, base_round)
         part_size = RETRY_PART_BYTES if self._is_retry else FIRST_PART_BYTES
         part_size = max(part_size, len(payload) // MAX_PART_COUNT + 1)
@@ -57,7 +61,7 @@ class VoteUploader:
             part = Body(
                 signed=signed, transfer=replace(transfer, offset=start), payload=payload[start:stop]
             )
-            status, answer = self._session.send_request(url, "vote", part)
+            status, answer = await self._session.send_request(url, "vote", part)
             if status == HTTPStatus.OK:
                 return answer
             # Each part must advance the offset, or one server could keep the phone uploading.
@@ -76,5 +80,7 @@ class VoteUploader:
                 f"{receipt.round_number}"
             )
         self._vote.receipt, self._session.state.is_registered = certificate, True
+        record = self._session.state.get_vote_record(receipt.round_number)
+        record.attempts[receipt.vote_id] = receipt.attempt
         self._session.save_state()
         return receipt

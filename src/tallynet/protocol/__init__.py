@@ -9,7 +9,6 @@ service; they meet through messages, which dispatcher.py passes to their handler
 - labelless_attempt, diagnosis, dispatcher, attempt, authorization: the construction of the roles,
   dispatch, and who may send each message.
 - coordination/: the logic of an attempt that involves several roles.
-- phone_authorization: the messages and fields that an intermittent peer may use.
 - roles/: voter, holder, cell leader, proposer, and background maintenance.
 - services/: dispersal, tallying, routing and membership, which several roles use.
 - replication/: acceptors, ballots, freshness and takeover, for both logs.

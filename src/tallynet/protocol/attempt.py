@@ -43,7 +43,12 @@ from tallynet.protocol.messages.election import (
     PreVoteReply,
     PreVoteRequest,
 )
-from tallynet.protocol.messages.gateway import PhoneAdmitRequest, PhoneUpload
+from tallynet.protocol.messages.gateway import (
+    IdlePhones,
+    PhoneAdmitRequest,
+    PhoneUpload,
+    RunningPhones,
+)
 from tallynet.protocol.messages.history import (
     ConfirmationReply,
     ConfirmationRequest,
@@ -286,6 +291,8 @@ class Attempt:
             LateVoteNotice: late_delegates.handle_notice,
             PhoneAdmitRequest: self.cell_leader.handle_phone_request,
             PhoneUpload: self._disperser.handle_phone_upload,
+            RunningPhones: self._proposer.supervisor.running_phones.handle_report,
+            IdlePhones: self._proposer.changes.handle_idle_phones,
             UploadRequest: cell_routing.handle_upload_request,
             StoreFragments: cell_routing.handle_fragments,
             ReceiptRequest: self.holder.handle_receipt_request,

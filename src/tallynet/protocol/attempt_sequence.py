@@ -146,7 +146,6 @@ class AttemptSequence:
 
     def apply_decisions(self, decisions: list[Decision]) -> None:
         history, ended, self._chosen_hash = self._history, self.attempt, None
-        was_ready = ended is not None and ended.is_ready
         delivery_seconds = 0 if ended is None else ended.relay.delivery_seconds
         if self.postponed is not None:
             delivery_seconds, self.postponed = self.postponed.delivery_seconds, None
@@ -171,7 +170,7 @@ class AttemptSequence:
             self._inventory.handle_ended_height(ended.epoch.height, ended.store.fragment_store)
         self._freshness.handle_decisions(decisions)
         self._record_missed_votes(ended, decisions)
-        self._finality.handle_new_height(was_ready)
+        self._finality.handle_new_height()
         if self._retained_label_count is not None:
             self._labels.truncate_labels(self._retained_label_count)
         history.truncate_tables()

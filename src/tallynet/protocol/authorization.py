@@ -3,7 +3,6 @@
 A peer without a role can submit its own vote, read results, announce that it is there, and relay
 the operator's signed orders. A role counts for each of its candidates, since no peer can tell which
 of them the others reach. So a rule depends only on the chain, never on the failure detector.
-A peer that is no acceptor must also satisfy the narrower rules of phone_authorization.py.
 """
 
 from collections.abc import Callable
@@ -14,7 +13,6 @@ from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.tally_plan import TallyPlan, find_tally_plan
-from tallynet.protocol.chain.trust import Trust
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.messages import (
     blobs,
@@ -31,12 +29,14 @@ from tallynet.protocol.messages import (
     tallying,
 )
 from tallynet.protocol.messages.base import Message, TallyMessage
-from tallynet.protocol.phone_authorization import MAX_OWN_REQUEST_LEVEL, PHONE_RULES, Phone
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.placement.task_graph import Edge
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
+
+# A peer that reaches no leader forwards its own request, to level 1 of the router's tree.
+MAX_OWN_REQUEST_LEVEL = 1
 
 
 class Authorizer:
@@ -45,29 +45,30 @@ class Authorizer:
         genesis: Genesis,
         index: int,
         chain: History,
-        trust: Trust,
         get_epoch: Callable[[int], Epoch],
     ) -> None:
         self.index = index
         self.settings = genesis.settings
         self.chain = chain
-        self.trust = trust
         self._get_epoch = get_epoch
         self._is_signed = lru_cache(maxsize=8)(Keyring.is_authorized)
 
     def is_authorized(self, sender: int, message: Message) -> bool:
         """A `TallyMessage` is judged at its subject height, and any other at this peer's height."""
         epoch = self.chain.epoch
-        if not self.trust.is_acceptor(sender):
-            phone_rule = PHONE_RULES.get(type(message))
-            if phone_rule is None or not phone_rule(Phone(sender, epoch), message):
-                return False
         if isinstance(message, TallyMessage):
             is_known = BOOTSTRAP_HEIGHT < message.subject_height <= epoch.height
             if not is_known or sender not in epoch.registry.members:
                 return False
             epoch = self._get_epoch(message.subject_height)
         return RULES[type(message)](Sender(sender, epoch, self), message)
+
+    def is_reader(self, peer: int, permission: TallyPermission | None) -> bool:
+        """Return whether `peer` may use `permission`. A gateway reads for its phones."""
+        if permission is None or permission.reader == peer:
+            return True
+        is_gateway = peer in self.chain.keyring.listed_servers
+        return is_gateway and permission.reader in self.chain.epoch.registry.phones
 
     def is_tally_permitted(self, round_number: int, permission: TallyPermission | None) -> bool:
         return self.settings.minimum_label_votes == 1 or (
@@ -100,8 +101,8 @@ class Sender:
     def is_server(self, _: Message) -> bool:
         return self._authorizer.chain.epoch.is_server(self.index)
 
-    def is_history_source(self, _: Message) -> bool:
-        return self._authorizer.trust.is_history_source(self.index)
+    def is_server_if_registering(self, message: membership.ChangeRequest) -> bool:
+        return self.is_server(message) if message.registrations else self.is_registered(message)
 
     def is_server_or_node_owner(self, message: monitoring.Heartbeat) -> bool:
         """The handler uses only the height of an unregistered sender, or of another height."""
@@ -221,9 +222,7 @@ class Sender:
         if plan.is_final and not (plan.is_needed_by_fold(edge) and permission is None):
             if not authorizer.is_tally_permitted(self._epoch.round_number, permission):
                 return False
-            if plan.graph.is_complete(edge.task) and (
-                permission is None or permission.reader == self.index
-            ):
+            if plan.graph.is_complete(edge.task) and authorizer.is_reader(self.index, permission):
                 return True
         return plan.is_consumer(self.index, edge)
 
@@ -235,7 +234,7 @@ class Sender:
         if (stored := chain.find_final_sum(number)) is None:
             return self.is_server(message)
         permission = message.permission
-        is_own = permission is None or permission.reader == self.index
+        is_own = authorizer.is_reader(self.index, permission)
         return self.is_registered(message) and (
             message.blob_hash == stored.manifest_hash
             or (is_own and authorizer.is_tally_permitted(number, permission))
@@ -262,13 +261,12 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     links.Pong: Sender.is_server_if_measured,
     monitoring.Heartbeat: Sender.is_server_or_node_owner,
     history.HistoryRequest: Sender.is_enrolled,
-    history.HistoryPage: Sender.is_history_source,
-    history.Decided: Sender.is_history_source,
-    history.RecoveryNotice: Sender.is_server,
+    history.HistoryPage: Sender.is_enrolled,
+    history.Decided: Sender.is_enrolled,
     history.LabelsRequest: Sender.is_enrolled,
     history.LabelsReply: Sender.is_enrolled,
     membership.JoinRequest: Sender.is_enrolled,
-    membership.ChangeRequest: Sender.is_registered,
+    membership.ChangeRequest: Sender.is_server_if_registering,
     history.FreshnessRequest: Sender.is_server_or_starting_peer,
     monitoring.AttendanceRequest: Sender.is_registered,
     membership.RemovalReply: Sender.is_server,
@@ -300,6 +298,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     gateway.PhoneAdmissions: Sender.is_server,
     gateway.SignatureRequest: Sender.is_server,
     gateway.SignatureReply: Sender.is_server,
+    gateway.RunningPhones: Sender.is_server,
+    gateway.IdlePhones: Sender.is_server,
     # The choice of a leader.
     election.PreVoteRequest: Sender.is_server,
     election.PreVoteReply: Sender.is_server,

@@ -29,7 +29,7 @@ from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Identity
 from tallynet.protocol.environment.incumbents import Incumbents
 from tallynet.protocol.environment.outbox import Outbox
-from tallynet.protocol.genesis import Removal
+from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.interface import (
     CancelledRemovals,
     Cause,
@@ -80,7 +80,6 @@ class ClientRequests:
     _get_attempt: Callable[[], Attempt | None]
     _is_ready: Callable[[], bool]
     _is_write_stalled: Callable[[], bool]
-    _find_later_phone: Callable[[], int | None]
 
     @property
     def opened_time(self) -> float | None:
@@ -197,7 +196,7 @@ class ClientRequests:
 
     def is_tally_permitted(self, round_number: int, permission: TallyPermission | None) -> bool:
         """Return whether the other peers will serve this one the parts of that tally."""
-        is_own = permission is None or permission.reader == self._identity.index
+        is_own = self._authorizer.is_reader(self._identity.index, permission)
         return self._authorizer.is_tally_permitted(round_number, permission if is_own else None)
 
     def read_tally(
@@ -234,6 +233,13 @@ class ClientRequests:
         self._clock.advance_time(now)
         self._membership.submit_key_orders(orders)
 
+    def submit_signing_key(self, member: Member, signing_key: bytes, now: float) -> None:
+        """The phone `member` has proven its Noise key. It may be unregistered or expired."""
+        self._clock.advance_time(now)
+        is_unused = self._history.epoch.registry.is_unused_index(member.index)
+        if not is_unused or self._membership.submit_phone(member):
+            self._membership.submit_registration(member.index, signing_key)
+
     def find_unrepaired_round(self) -> int | None:
         """Return `first_missing_round` for the case that every silent server still has its disk."""
         attempt = self._get_attempt()
@@ -249,7 +255,7 @@ class ClientRequests:
         return min(filter(None, rounds), default=None)
 
     def _diagnose_round(self) -> tuple[Cause, Progress]:
-        cause, progress = diagnose_round(
+        return diagnose_round(
             self._get_attempt(),
             self._heartbeats,
             self._history.epoch.registry,
@@ -259,8 +265,3 @@ class ClientRequests:
             is_registered=self._identity.index in self._history.epoch.registry.members,
             finality=self._finality,
         )
-        phone = self._find_later_phone() if cause in ("no_quorum", "catching_up") else None
-        if phone is None or self._get_attempt() is None:
-            return cause, progress
-        note = f"phone {phone} has later decisions, which only `tallynet cluster recover` fetches"
-        return cause, replace(progress, reason=f"{progress.reason}; {note}")

@@ -71,7 +71,7 @@ def diagnose_round(
         cause = "waiting_for_confirmations"
         reason = (
             f"the votes are counted, and {finality.confirmation_count:,} of "
-            f"{len(registry.members):,} peers have confirmed the result; it needs "
+            f"{len(finality.confirming_peers):,} peers have confirmed the result; it needs "
             f"{finality.required_count:,}"
         )
     elif report is None:

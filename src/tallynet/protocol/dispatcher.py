@@ -84,8 +84,7 @@ class Dispatcher:
         if (handler := self._handlers.get(type(message))) is not None:
             return handler
         if message.height > height:
-            # A stored message is not authorized yet, so a phone must repeat its own.
-            if message.height == height + 1 and self._authorizer.trust.is_acceptor(sender):
+            if message.height == height + 1:
                 self._early.append((sender, message))
         elif isinstance(message, TallyMessage):
             # The sender may not know yet that the attempt has ended.

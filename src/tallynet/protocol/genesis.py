@@ -57,6 +57,9 @@ class Settings(Struct, frozen=True, kw_only=True):
     # Whether the first averaged probes carry the voters' accuracy (`tally/accuracy.py`). Only the
     # status interprets them. While it is unset, it adds no bytes to a genesis.
     has_accuracy_probes: bool | UnsetType = UNSET
+    # A phone leaves the registry after this many final rounds without a vote, a late vote or a
+    # confirmation, until it visits again. With 0, none does. See journal/decisions/expiry.md.
+    expire_after_rounds: int = 10
 
     def __post_init__(self) -> None:
         limits = {
@@ -75,6 +78,7 @@ class Settings(Struct, frozen=True, kw_only=True):
             "minimum_label_votes": (1, MAX_PEER_INDEX + 1),
             "target_participation_percent": (MINIMUM_QUORUM_PERCENT, 100),
             "target_timeout_seconds": (0, 7 * 86_400),
+            "expire_after_rounds": (0, 1_000),
         }
         if self.has_accuracy_probes:
             limits["class_count"] = (MINIMUM_ACCURACY_CLASS_COUNT, limits["class_count"][1])

@@ -33,6 +33,7 @@ class Table(enum.IntEnum):
     BLOB = 20  # by round: a fragment, named by the blob's hash and one byte for its index
     CERTIFICATE = 30  # by round: the signatures of its final result, for phones
     EVIDENCE = 31  # index 0: the result certificates that phones have shown, and the chain lacks
+    ACTIVITY = 32  # by round: the phones that have joined, voted or confirmed in it
 
 
 class Key(NamedTuple):

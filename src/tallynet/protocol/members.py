@@ -28,12 +28,12 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     cohort: str = ""
     accepts_inbound: bool = True
     signature: bytes = b""  # by the operator; empty for the members of the genesis
-    is_intermittent: bool = False  # it votes and reads, but is no acceptor and holds no role
+    is_intermittent: bool = False  # a phone: it runs no peer, and votes through gateways
     signing_key: bytes = b""  # of a phone that uses docs/voter-protocol.md: a P-256 point
+    is_non_voting: bool = False  # no round waits for its vote; it still counts in the quorum
 
     @property
     def is_dialable(self) -> bool:
-        """An intermittent peer is usually off, so it opens all of its connections itself."""
         return self.accepts_inbound and not self.is_intermittent
 
 
@@ -46,6 +46,7 @@ COLUMNS = np.dtype(
         ("cohort", np.int32),
         ("is_dialable", np.bool_),
         ("is_intermittent", np.bool_),
+        ("is_non_voting", np.bool_),
     ]
 )
 
@@ -67,6 +68,7 @@ class PackedMembers(Sequence[Member]):
                 numbers.setdefault(member.cohort, len(numbers)),
                 member.is_dialable,
                 member.is_intermittent,
+                member.is_non_voting,
             )
             for member in self
         )

@@ -21,7 +21,6 @@ from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History, compute_chain_tag
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.transfer_gate import TransferGate
-from tallynet.protocol.chain.trust import Trust
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.dispatcher import ANSWERED_STALE_TYPES, Dispatcher, Handlers
@@ -48,7 +47,6 @@ from tallynet.protocol.messages.history import (
     HistoryRequest,
     LabelsReply,
     LabelsRequest,
-    RecoveryNotice,
 )
 from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
@@ -101,12 +99,10 @@ class Peer:
         contacts: Sequence[int] = (),
         origin: DiskOrigin = DiskOrigin.UNVERIFIED,
         *,
-        has_acceptor_certificate: Callable[[int], bool] = lambda _: False,
         gateway_key: SigningKey | None = None,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock.
 
-        `has_acceptor_certificate` tells whether a sender has shown one that is not intermittent.
         With `gateway_key`, the peer serves phones, and signs for them while the list has that key.
         """
         self._random = random = Random(seed)
@@ -137,7 +133,6 @@ class Peer:
         discard_mixed_rows(disk, history)
         self._finality = Finality(environment, disk, history, self._freshness)
         contact_peers = PeerSet.from_indices(contacts)
-        self._trust = trust = Trust(environment, history, contact_peers, has_acceptor_certificate)
         self._conflicts = ChainConflicts(
             environment, detector, random, history, contact_peers, lambda: self.lacks_quorum
         )
@@ -164,7 +159,7 @@ class Peer:
             environment, history, self._labels, self._height_states.stored_sums
         )
         self._authorizer = Authorizer(
-            genesis, member.index, history, trust, lambda h: self._height_states.get_store(h).epoch
+            genesis, member.index, history, lambda h: self._height_states.get_store(h).epoch
         )
         self._bases = UploadBases(environment, history)
         self._catch_up = CatchUp(
@@ -173,7 +168,6 @@ class Peer:
             disk,
             random,
             history,
-            trust,
             self._labels,
             lambda decisions: self._sequence.apply_decisions(decisions),
         )
@@ -181,7 +175,6 @@ class Peer:
             environment,
             detector,
             history,
-            trust,
             self._freshness,
             contact_peers,
             self._catch_up.handle_higher_height,
@@ -264,7 +257,6 @@ class Peer:
             HistoryPage: self._verifier.guard_handler(
                 self._catch_up.handle_page, self._catch_up.list_claims
             ),
-            RecoveryNotice: trust.handle_recovery_notice,
             LabelsRequest: self._repair.handle_labels_request,
             LabelsReply: self._labels.handle_reply,
             FreshnessReply: self._handle_freshness_reply,
@@ -301,7 +293,6 @@ class Peer:
             lambda: self._attempt,
             lambda: self.is_ready,
             lambda: self._is_write_stalled,
-            self._sources.find_later_phone,
         )
         self._sequence.ensure_attempt()
 
@@ -309,6 +300,8 @@ class Peer:
 
     def handle_message(self, sender: int, message: Message, now: float) -> None:
         self._clock.advance_time(now)
+        if self.registry.is_phone(sender):  # the handshake refuses it too; it must use a gateway
+            return
         if self._is_write_stalled or not self._conflicts.check_message(sender, message):
             return
         self._detector.handle_message(sender, message)
@@ -376,7 +369,7 @@ class Peer:
         is_waiting = is_voting or not self.is_ready or self._heartbeats.is_degraded
         if self._attempt is not None:
             self._catch_up.postpone_request(self._attempt.relay.get_transfer_deadline())
-        self._sources.check_timeouts(is_fetching=self._catch_up.source is not None)
+        self._sources.check_timeouts()
         self._catch_up.check_timeouts(is_waiting, self._sequence.get_proposal_hash)
         self._contacts.check_timeouts(self.is_ready)
         self._labels.check_timeouts()
@@ -418,7 +411,6 @@ class Peer:
     def submit_recovery(self, plan: RecoveryPlan, now: float) -> str:
         """Return what keeps the verified order from taking effect at this height, if anything."""
         self._clock.advance_time(now)
-        self._trust.announce_recovery(plan.lost_peers)
         if (attempt := self._sequence.deciding_attempt) is None:
             return self.requests.get_status().progress.reason
         if servers := self._conflicts.unregistered_servers:  # no poll reaches them
@@ -570,7 +562,7 @@ class Peer:
 
     def _handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
         self._freshness.handle_freshness_reply(reply)
-        self._finality.handle_freshness_reply(sender, reply)
+        self._finality.handle_freshness_reply(reply)
         self._forwarder.handle_reply(reply)
 
     def _handle_join_request(self, sender: int, request: JoinRequest) -> None:

@@ -23,6 +23,7 @@ from tallynet.runtime.directory import (
     CONTACTS_NAME,
     GENESIS_NAME,
     KEY_NAME,
+    PHONE_STATE_NAME,
     SERVER_LIST_NAME,
     STATE_NAME,
     TICKET_NAME,
@@ -42,7 +43,8 @@ def back_up_peer(peer_path: Path, output_directory: Path) -> None:
     directory = load_peer_directory(peer_path)
     owner = Owner(directory.genesis_digest, directory.config.member.index)
     source = directory.state_path / DATABASE_NAME
-    if not source.exists():
+    is_phone = directory.config.member.is_intermittent
+    if not (source.exists() or is_phone):
         raise OperatorError(f"{source} does not exist, so there is no state to back up")
     with stage_directory(output_directory) as staging_path:
         gateway_names = (GATEWAY_CONFIG_NAME, TLS_CERTIFICATE_NAME, TLS_KEY_NAME)
@@ -51,6 +53,11 @@ def back_up_peer(peer_path: Path, output_directory: Path) -> None:
             if name not in optional_names or (peer_path / name).exists():
                 shutil.copy(peer_path / name, staging_path / name)
         (staging_path / STATE_NAME).mkdir(PRIVATE_DIRECTORY_MODE)
+        if is_phone and (state := peer_path / PHONE_STATE_NAME).exists():
+            shutil.copy(state, staging_path / PHONE_STATE_NAME)  # it is only replaced whole
+            return
+        if not source.exists():
+            return
         destination = staging_path / STATE_NAME / DATABASE_NAME
         commit_count = _read_commit_count(source)
         try:

@@ -34,7 +34,7 @@ class Dialer:
 
     def _create_socket(self, entry: aiohappyeyeballs.AddrInfoType) -> socket.socket:
         family, *_, (destination, *_) = entry
-        source = self._select_source(destination)
+        source = self.select_source(destination)
         tcp_socket = socket.socket(family, socket.SOCK_STREAM)
         try:
             if source is not None:
@@ -44,7 +44,7 @@ class Dialer:
             raise
         return tcp_socket
 
-    def _select_source(self, destination: str) -> str | None:
+    def select_source(self, destination: str) -> str | None:
         for source in self._source_addresses:
             if get_family(source) != get_family(destination):
                 continue

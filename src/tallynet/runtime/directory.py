@@ -34,6 +34,7 @@ KEY_NAME = "peer.key"
 GENESIS_NAME = "genesis.msgpack"
 CONTACTS_NAME = "contacts.json"
 STATE_NAME = "state"
+PHONE_STATE_NAME = f"{STATE_NAME}/phone.bin"
 SERVER_LIST_NAME = "server_list.bin"
 TICKET_NAME = "ticket.bin"
 
@@ -98,16 +99,18 @@ def write_peer_files(
     state_path = path / STATE_NAME
     path.mkdir()
     state_path.mkdir(PRIVATE_DIRECTORY_MODE)
-    owner = Owner(genesis_digest, config.member.index)
-    create_file(state_path / DATABASE_NAME, build_database_image(owner, build_initial_batch()))
-    create_file(path / WITNESS_NAME, b"")
+    if not config.member.is_intermittent:
+        owner = Owner(genesis_digest, config.member.index)
+        create_file(state_path / DATABASE_NAME, build_database_image(owner, build_initial_batch()))
+        create_file(path / WITNESS_NAME, b"")
     create_file(path / KEY_NAME, private_key)
     create_file(path / CONFIG_NAME, encode_document(config))
 
 
 def has_peer_run(path: Path) -> bool:
-    """The first start of a peer creates its commit counter."""
-    return get_counter_path(path / STATE_NAME / DATABASE_NAME).exists()
+    """The first start of a peer creates its commit counter, and that of a phone its state."""
+    counter_path = get_counter_path(path / STATE_NAME / DATABASE_NAME)
+    return counter_path.exists() or (path / PHONE_STATE_NAME).exists()
 
 
 def read_genesis(directory: Path) -> Genesis:

@@ -32,6 +32,7 @@ from tallynet.runtime.archives import ArchiveCleaner
 from tallynet.runtime.contacts import ContactWriter
 from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableError
 from tallynet.runtime.directory import PeerDirectory
+from tallynet.runtime.gateway.shared_port import SharedPort
 from tallynet.runtime.guarded_requests import GuardedRequests
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
 from tallynet.runtime.limits import TransportLimits
@@ -80,7 +81,6 @@ class Driver(PeerDriver):
             retained_label_count=directory.config.retained_label_rounds,
             contacts=[contact.index for contact in directory.contacts],
             origin=storage.origin,
-            has_acceptor_certificate=lambda index: index in authenticator.certified_acceptors,
             gateway_key=derive_signing_key(directory.private_key) if directory.gateway else None,
         )
         super().__init__(peer)
@@ -95,6 +95,7 @@ class Driver(PeerDriver):
             lambda: self.peer.keyring,
             directory.config.key_orders,
             lambda index: self._report_event(partial(self.peer.handle_duplicate_index, index)),
+            lambda *phone: self._report_event(partial(peer.requests.submit_signing_key, *phone)),
         )
         self.transport = Transport(
             authenticator,
@@ -106,6 +107,8 @@ class Driver(PeerDriver):
             TransportLimits(),
             directory.contacts,
         )
+        is_shared = directory.gateway is not None and directory.gateway.port is None
+        self.shared_port = SharedPort(self.transport.limits) if is_shared else None
         self.storage_error: str | None = None
         self.commit_count = 0
         self.gateway_durations: Histogram | None = None
@@ -131,7 +134,7 @@ class Driver(PeerDriver):
     async def start(self) -> None:
         directory = self.directory
         await self.transport.start(
-            directory.config.listen_port, directory.listen_options.peer_address
+            directory.config.listen_port, directory.listen_options.peer_address, self.shared_port
         )
         self.schedule_flush()
         self._watch_files()
@@ -141,6 +144,8 @@ class Driver(PeerDriver):
             return
         self.stopped.set_result(error)
         self.transport.close()
+        if self.shared_port is not None:
+            self.shared_port.close()
         self._contact_writer.close()
         self._archive_cleaner.close()
         if self._timer is not None:

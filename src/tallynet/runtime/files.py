@@ -160,6 +160,13 @@ def lock_directory(path: Path, operation: int = fcntl.LOCK_EX) -> Iterator[None]
         yield
 
 
+def create_private_directory(path: Path) -> None:
+    """Create it durably, unless it exists."""
+    if not path.is_dir():
+        path.mkdir(PRIVATE_DIRECTORY_MODE)
+        sync_directory(path.parent)
+
+
 def sync_directory(path: Path) -> None:
     """Make the creation, renaming and deletion of the entries of `path` durable."""
     _sync_path(path)

@@ -31,6 +31,9 @@ EXCLUSION_REASONS: dict[Exclusion, str] = {
 }
 
 
+KEY_RECEIVED_REFUSAL = "a phone has sent its signing key, and continues through the gateways"
+
+
 class WireError(Exception):
     """The remote side is incompatible, is not authorized, or has sent invalid data."""
 
@@ -50,6 +53,8 @@ class Membership(Protocol):
     @property
     def removed(self) -> frozenset[int]: ...
 
+    def find_member(self, index: int) -> Member | None: ...
+
 
 class Request(Struct, array_like=True, omit_defaults=True):
     """The payload of the first handshake message, which can be replayed."""
@@ -57,6 +62,8 @@ class Request(Struct, array_like=True, omit_defaults=True):
     link_id: bytes
     identity: int | Member  # the index of a member of the genesis, otherwise a certificate
     key_orders: KeyOrders = ()  # the proof of the certificate; see `Keyring.find_proof`
+    # Of a phone that lacks a server list or a registered signing key. It gets only a refusal.
+    signing_key: bytes = b""
 
     @property
     def peer(self) -> int:
@@ -88,13 +95,13 @@ class Authenticator:
         get_keyring: Callable[[], Keyring],
         key_orders: KeyOrders = (),
         report_duplicate_index: Callable[[int], None] = lambda peer: None,
+        submit_signing_key: Callable[[Member, bytes], None] = lambda member, key: None,
     ) -> None:
         """`read_removal(peer)` is called only for a peer in `get_membership().removed`."""
         self.member = member
         self.get_membership = get_membership
-        # The peers that have shown a valid certificate which is not intermittent.
-        self.certified_acceptors: set[int] = set()
         self._read_removal = read_removal
+        self._submit_signing_key = submit_signing_key
         self._report_duplicate_index = report_duplicate_index
         self._key = X25519PrivateKey.from_private_bytes(private_key)  # costs a multiplication
         self._get_keyring = get_keyring
@@ -118,9 +125,11 @@ class Authenticator:
             f"this peer has {_describe_preamble(self.preamble)}"
         )
 
-    def start_handshake(self, remote: Member, link_id: bytes) -> Initiator:
+    def start_handshake(
+        self, remote: Member, link_id: bytes, signing_key: bytes = b""
+    ) -> Initiator:
         identity = self.member if self.member.signature else self.member.index
-        payload = msgspec.msgpack.encode(Request(link_id, identity, self._key_orders))
+        payload = msgspec.msgpack.encode(Request(link_id, identity, self._key_orders, signing_key))
         try:
             return Initiator(self._prologue, self._key, remote.public_key, payload)
         except HandshakeError as error:
@@ -136,7 +145,7 @@ class Authenticator:
     def find_refusal(self, request: Request, public_key: bytes) -> str | Removal:
         """Return "" to accept. Only the holder of an enrolled key learns about the registry."""
         peer, membership = request.peer, self.get_membership()
-        member = membership.members.get(peer)
+        member = membership.find_member(peer)
         is_registered_key = member is not None and member.public_key == public_key
         # A removed peer learns of its removal even if the key that enrolled it has been revoked.
         keyring = self._first_keyring if peer in membership.removed else self._get_keyring()
@@ -151,18 +160,27 @@ class Authenticator:
         if self.check_revoked(peer, public_key):
             return EXCLUSION_REASONS["duplicate_index"]
         identity = request.identity
-        if member is None and isinstance(identity, Member) and not identity.is_intermittent:
-            self.certified_acceptors.add(peer)
+        if isinstance(identity, int):
+            identity = member or self._first_members[identity]
+        if (member or identity).is_intermittent:
+            if not request.signing_key:
+                return f"peer {peer} is a phone, and must use the gateways"
+            self._submit_signing_key(member or identity, request.signing_key)
+            return KEY_RECEIVED_REFUSAL
         return ""
 
     def build_refusal(self, refusal: str | Removal) -> Response:
-        orders = self._get_keyring().orders if isinstance(refusal, Removal) else ()
-        return Response(b"", refusal, tuple(order for order in orders if order.action == "rotate"))
+        """A phone also gets the first and the newest server list that a key order has."""
+        is_phone = refusal == KEY_RECEIVED_REFUSAL
+        orders = self._get_keyring().orders if is_phone or isinstance(refusal, Removal) else ()
+        lists = [order for order in orders if order.action == "publish" and is_phone]
+        ends = (*lists[:1], *lists[-1:])
+        return Response(b"", refusal, tuple(o for o in orders if o.action == "rotate" or o in ends))
 
     def is_revoked(self, peer: int, public_key: bytes) -> bool:
         """Return whether the registry has changed so that it excludes a key that was accepted."""
         membership = self.get_membership()
-        member = membership.members.get(peer)
+        member = membership.find_member(peer)
         has_other_key = member is not None and member.public_key != public_key
         return has_other_key or peer in membership.removed
 
@@ -182,7 +200,8 @@ class Authenticator:
         except HandshakeError as error:
             raise WireError(_INVALID_MESSAGE) from error
         response = _decode_payload(payload, Response)
-        if not (refusal := response.refusal):
+        refusal = response.refusal
+        if not refusal or (refusal == KEY_RECEIVED_REFUSAL and self.member.is_intermittent):
             return response, ciphers
         message_text = f"refused by the remote peer: {describe_refusal(refusal)}"
         keyrings = self._get_keyring().iterate_successors(response.key_orders)

@@ -1,12 +1,9 @@
-"""The entry point of a peer process, and the imports of any process that is to start quickly."""
+"""The imports of a process that is to start quickly."""
 
 import contextlib
 import gc
 import os
 from collections.abc import Iterator
-from pathlib import Path
-
-from tallynet.runtime.listen_options import ListenOptions
 
 # NumPy's BLAS reads these when it is imported. It would otherwise start one thread per core, each
 # of which spins for some time: 2 s of CPU in all on 32 cores.
@@ -24,13 +21,3 @@ def optimize_imports() -> Iterator[None]:
     finally:
         gc.freeze()
         gc.enable()
-
-
-def run_peer(directory: Path, listen_options: ListenOptions) -> None:
-    """Run the peer in `directory` until SIGTERM or SIGINT.
-
-    Raises `OperatorError` if it cannot start, and `SystemExit` after logging an internal error.
-    """
-    with optimize_imports():
-        from tallynet.runtime.service import serve_peer
-    serve_peer(directory, listen_options)

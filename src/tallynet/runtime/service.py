@@ -6,7 +6,7 @@ import dataclasses
 import gc
 import os
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +20,7 @@ from tallynet.runtime.database import DatabaseDamagedError, Owner, StorageUnavai
 from tallynet.runtime.descriptors import raise_descriptor_limit
 from tallynet.runtime.directory import PeerDirectory, load_peer_directory, lock_peer_directory
 from tallynet.runtime.driver import WRITE_RETRY_SECONDS, AbandonedChainError, Driver
+from tallynet.runtime.gateway.service import serve_gateway
 from tallynet.runtime.listen_options import ListenOptions
 from tallynet.runtime.logs import configure_logging, log_exception, log_info, log_warning
 from tallynet.runtime.signals import was_interrupted
@@ -30,7 +31,13 @@ from tallynet.runtime.storage import Storage
 FILE_DESCRIPTOR_COUNT = 8_192
 
 
-def serve_peer(path: Path, listen_options: ListenOptions) -> None:
+# It serves the directory until it is cancelled, like `serve_until_cancelled`.
+Service = Callable[[PeerDirectory, Callable[[], None]], Coroutine[Any, Any, None]]
+
+
+def serve_peer(
+    path: Path, listen_options: ListenOptions, select_service: Callable[[PeerDirectory], Service]
+) -> None:
     directory = dataclasses.replace(load_peer_directory(path), listen_options=listen_options)
     if listen_options.peer_address is not None and not directory.config.member.is_dialable:
         raise OperatorError(f"--listen is given, but the peer of {path} accepts no connections")
@@ -41,7 +48,7 @@ def serve_peer(path: Path, listen_options: ListenOptions) -> None:
     gc.freeze()  # modules and the genesis live until the end; collections need not traverse them
     with lock_peer_directory(path):
         try:
-            uvloop.run(_serve_until_signal(directory))
+            uvloop.run(_serve_until_signal(select_service(directory), directory))
         except OperatorError:
             raise
         except Exception as error:
@@ -50,8 +57,8 @@ def serve_peer(path: Path, listen_options: ListenOptions) -> None:
     log_info("stopped")
 
 
-async def _serve_until_signal(directory: PeerDirectory) -> None:
-    task = asyncio.create_task(serve_until_cancelled(directory))
+async def _serve_until_signal(service: Service, directory: PeerDirectory) -> None:
+    task = asyncio.create_task(service(directory, lambda: None))
     # The commands' handler of SIGHUP would raise an exception in the middle of an event.
     hangup = [] if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN else [signal.SIGHUP]
     for signal_number in (signal.SIGTERM, signal.SIGINT, *hangup):
@@ -92,7 +99,7 @@ def _open_witnessed_storage(directory: PeerDirectory, owner: Owner, commit_count
     with contextlib.ExitStack() as resources:
         storage = open_storage(directory.state_path, owner, commit_count)
         resources.callback(storage.close)
-        storage.attach_witness(directory.config.member, directory.private_key)
+        storage.attach_witness(directory.private_key)
         resources.pop_all()
     if storage.origin is DiskOrigin.RESTORED and storage.read_row(WIPED_HEIGHT_KEY) is not None:
         log_warning("database_restored", reason="it is a copy, or lacks commits of this peer")
@@ -129,10 +136,7 @@ async def _serve_storage(
         await driver.start()
         resources.push_async_callback(driver.resign_roles)
         if directory.gateway is not None:
-            # aiohttp takes memory that the other peers of a machine must not pay for.
-            from tallynet.runtime.gateway.service import serve_gateway
-
-            await resources.enter_async_context(serve_gateway(driver, directory.gateway))
+            resources.enter_context(serve_gateway(driver, directory.gateway))
         log_info("started", port=config.member.port, api_port=config.api_port)
         report_start()
         if error := await asyncio.shield(driver.stopped):

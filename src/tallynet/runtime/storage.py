@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
-from tallynet.protocol.genesis import Member
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.runtime.blob_files import BlobFiles, split_batch
 from tallynet.runtime.commit_counter import CommitCounter, CommitRecord, get_counter_path
@@ -107,10 +106,10 @@ class Storage:
         """Wait for a running commit, then close the database."""
         self._resources.close()
 
-    def attach_witness(self, member: Member, private_key: bytes) -> None:
+    def attach_witness(self, private_key: bytes) -> None:
         """Determine `origin`, and record each later commit outside `state/` too."""
         with translate_errors(self._path):
-            witness = self._witness = Witness(self._path.parent, self._owner, member, private_key)
+            witness = self._witness = Witness(self._path.parent, self._owner, private_key)
             self._witness_resources.callback(witness.close)
             decision = self.read_row(Key(Table.DECISION, self._decided_height))
             database = DatabaseSummary(self._first_header, decision, self._modification_time_ns)

@@ -18,6 +18,7 @@ import os
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member
@@ -26,6 +27,7 @@ from tallynet.runtime.connection import Connection, TrafficCounters
 from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
 from tallynet.runtime.event_loop import start_server
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES
+from tallynet.runtime.gateway.shared_port import SharedPort
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion
 from tallynet.runtime.hosts import find_own_addresses, is_loopback_host, resolve_host
 from tallynet.runtime.limits import TransportLimits, count_evictable_links
@@ -126,10 +128,16 @@ class Transport:
         self._is_suspended = False
 
     async def start(
-        self, listen_port: int | None = None, bound: SocketAddress | None = None
+        self,
+        listen_port: int | None = None,
+        bound: SocketAddress | None = None,
+        shared_port: SharedPort | None = None,
     ) -> None:
         """With `bound`, the registered host can be that of a load balancer."""
         member, members = self.authenticator.member, self.authenticator.get_membership().members
+        accept: Callable[[], asyncio.Protocol] = partial(Connection, self)
+        if shared_port is not None:
+            accept = partial(shared_port.create_protocol, accept)
         host, port = bound or (member.host, listen_port or member.port)
         try:
             addresses = (
@@ -140,9 +148,7 @@ class Transport:
                 if all(map(is_loopback_host, addresses)) and not is_loopback_host(host):
                     log_warning("listening_on_loopback", host=host, address=addresses[0])
                 for address in addresses:
-                    self._servers.append(
-                        await start_server(lambda: Connection(self), address, port, LISTEN_BACKLOG)
-                    )
+                    self._servers.append(await start_server(accept, address, port, LISTEN_BACKLOG))
         except OSError as error:
             raise OperatorError(
                 f"peer {member.index} cannot listen on {host}:{port}: {error}"
@@ -469,7 +475,7 @@ class Transport:
         link.link_id = self._generate_link_id()
         self._answer_deferred(link)
         self._advance_link(link)
-        if reason != _UNDIALABLE:  # the normal state of an outbound-only or intermittent peer
+        if reason != _UNDIALABLE:  # the normal state of an outbound-only peer
             self.counters.failures += 1
             log_info("connection_failed", remote=link.peer, reason=reason)
         self._start_warm_up_dials()

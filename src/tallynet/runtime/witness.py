@@ -18,7 +18,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
-from tallynet.protocol.genesis import Member
 from tallynet.protocol.records.decision import Decision
 from tallynet.runtime.commit_counter import CommitRecord, read_commit_record, write_commit_record
 from tallynet.runtime.commit_marker import STAMP_NAME, STAMP_PREFIX, CommitMarker
@@ -40,17 +39,14 @@ class DatabaseSummary(NamedTuple):
 
 
 class Witness:
-    def __init__(self, state_path: Path, owner: Owner, member: Member, private_key: bytes) -> None:
+    def __init__(self, state_path: Path, owner: Owner, private_key: bytes) -> None:
         self._state_path = state_path
         self._marker = CommitMarker(state_path)
         self.stamp = self._marker.stamp  # for the header of each commit
         with contextlib.ExitStack() as resources:
-            self._host: HostRecord | None = None
-            records = list[CommitRecord]()
-            if not member.is_intermittent:
-                self._host = HostRecord(state_path.parent, owner, private_key)
-                resources.callback(self._host.close)
-                records += self._host.read_records()
+            self._host = HostRecord(state_path.parent, owner, private_key)
+            resources.callback(self._host.close)
+            records = list(self._host.read_records())
             self._host_count = max(records, default=CommitRecord()).commit_count
             self._descriptor = _open_witness_file(state_path.parent)
             if self._descriptor is not None:
@@ -75,7 +71,7 @@ class Witness:
             return DiskOrigin.RESTORED if is_repeated else DiskOrigin.UNVERIFIED
         if header.commit_count < self.commit_count:
             return DiskOrigin.RESTORED
-        count = None if self._host is None else self._host.read_count_of_this_boot()
+        count = self._host.read_count_of_this_boot()
         return DiskOrigin.CURRENT if _is_counted(header, count) else DiskOrigin.UNVERIFIED
 
     def write_record(self, record: CommitRecord) -> None:
@@ -84,8 +80,7 @@ class Witness:
         self._marker.write_count(record.commit_count)
         if self._descriptor is not None:
             write_commit_record(self._descriptor, record)
-        if self._host is not None:
-            self._host.write_record(record)
+        self._host.write_record(record)
 
     def _has_original_files(self, database: DatabaseSummary) -> bool:
         """Return whether the last commit went to these files. True if the peer has never run."""

@@ -67,6 +67,8 @@ class FaultBounds:
             return False
         if not (self._can_announce(peers, height) and self._can_store_sum(peers, height)):
             return False
+        if chain.keyring.has_phones and not self._can_certify(peers, height):
+            return False
         peers &= acceptors
         with_disk = [peer for peer in peers if not self._is_wiped(peer, height)]
         restarted_count = sum(not self._is_fresh(peer, height) for peer in with_disk)
@@ -76,6 +78,12 @@ class FaultBounds:
             len(with_disk) >= (len(acceptors) + 1) // 2 + margin
             and any(self._simulation.nodes[peer].member.is_dialable for peer in peers)
         )
+
+    def _can_certify(self, peers: PeerSet, height: int) -> bool:
+        """Phones need a quorum of the server list. A wiped server signs once it is renewed."""
+        keyring, registry = self._chain.keyring, self._chain.get_epoch(height).registry
+        signers = peers & keyring.listed_servers & registry.indices
+        return len(signers) >= keyring.server_lists[-1].content.quorum or registry.indices <= peers
 
     def _can_store_sum(self, peers: PeerSet, height: int) -> bool:
         """Recovered votes count only once a majority of the servers has stored their sum."""

@@ -10,6 +10,7 @@ from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.placement.keepers import Shares
 from tallynet.protocol.records.decision import Abort, Bootstrap, Checkpoint, Decision, Final
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.ledger import Ledger
 from tallynet.simulation.node import Environment, Process
 from tallynet.simulation.storage import Storage
@@ -50,6 +51,10 @@ class Chain:
     def epoch(self) -> Epoch:
         """That of the lowest height whose decision no peer has learned."""
         return self._epochs[-1]
+
+    @property
+    def keyring(self) -> Keyring:
+        return self._history.keyring
 
     @property
     def last_expired_round(self) -> int:
@@ -98,6 +103,9 @@ class Chain:
 
     def observe_process(self, process: Process) -> int:
         """Check the decisions that `process` has learned since the last call. Return its height."""
+        if process.phone is not None:  # it has results, and no decisions
+            round_number = process.phone.last_decided_round + 1
+            return max(epoch.height for epoch in self._epochs if epoch.round_number <= round_number)
         height = self._process_heights.get(process, 1)
         while (encoded := process.peer.requests.read_decision(height)) is not None:
             self._observe_decision(process, height, encoded)
@@ -124,6 +132,8 @@ class Chain:
             if not self.is_sufficient(decision.outcome.participants, decision.height):
                 raise ViolationError("quorum", f"too few participants in {decision}")
             self.finals[decision.round_number] = decision
+        if decision.expired_phones:
+            self._check_expiry(decision)
         self.decisions.append(decision)
         self._history.append_decisions([decision])
         self._epochs.append(self._history.epoch)
@@ -131,6 +141,25 @@ class Chain:
             raise ViolationError("membership", f"no quorum is reachable after {decision}")
         for listener in self.on_decision:
             listener(decision)
+
+    def _check_expiry(self, decision: Decision) -> None:
+        """No voter of the last rounds expires, and a quorum of the rest is no earlier minority."""
+        epoch, last_round = self.epoch, decision.round_number
+        first_round = last_round - epoch.settings.expire_after_rounds
+        idle = set(epoch.registry.phones) if 0 < first_round < last_round else set()
+        for final in map(self.finals.get, range(first_round, last_round + 1)):
+            if final is None or not isinstance(final.outcome, Final):
+                idle.clear()
+            else:
+                idle.difference_update(final.outcome.participants)
+        if not idle.issuperset(decision.expired_phones):
+            raise ViolationError("expiry", f"only {idle} are idle phones before {decision}")
+        peer_count = len(epoch.registry.indices)
+        quorum = compute_minimum(
+            peer_count - len(decision.expired_phones), epoch.settings.quorum_percent
+        )
+        if 2 * max(quorum, len(epoch.registry.acceptors)) <= peer_count:
+            raise ViolationError("minority", f"{quorum} of {peer_count} suffice after {decision}")
 
     def _check_position(self, decision: Decision) -> None:
         position = (0, 0)

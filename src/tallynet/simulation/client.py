@@ -145,13 +145,15 @@ class Client:
         return True
 
     def _poll_round(self, process: Process, round_number: int) -> bool:
+        if process.phone is not None and not process.phone.can_read_record(round_number):
+            return False
         if process.peer.is_ready:
             record = process.peer.requests.get_record(round_number)
             self._promises.check_record(process, round_number, record)
         return self._poll_labels(process, round_number)
 
     def _poll_chosen_labels(self, process: Process, round_number: int) -> bool:
-        if (labels := process.peer.read_chosen_labels(round_number)) is None:
+        if process.phone or (labels := process.peer.read_chosen_labels(round_number)) is None:
             return self._poll_labels(process, round_number)
         self._promises.check_labels(process, round_number, labels)
         self._send_answer(process, round_number, LABELS)
@@ -170,12 +172,24 @@ class Client:
         peer, now = process.peer, process.clock.read_time()
         if not peer.is_ready or round_number > peer.last_final_round:
             return False
+        reader = process.index
+        if process.phone is not None:  # its gateway reads for it
+            gateways = filter(
+                None, map(process.find_reachable_process, process.phone.list_gateways())
+            )
+            ready = (
+                p for p in gateways if p.peer.is_ready and round_number <= p.peer.last_final_round
+            )
+            if (gateway := next(ready, None)) is None:
+                return False
+            process, peer, now = gateway, gateway.peer, gateway.clock.read_time()
+            self._scheduler.call_later(0, gateway.request_flush)
         if not peer.requests.is_retained(round_number):
             return True
         permission = None
         if self._settings.minimum_label_votes > 1:
             genesis_digest = self.node.environment.scenario.genesis.compute_digest()
-            permission = TallyPermission(round_number, process.index)
+            permission = TallyPermission(round_number, reader)
             permission = sign_change(permission, OPERATOR_PRIVATE_KEY, genesis_digest)
         tally = peer.requests.read_tally(round_number, probes.start, probes.stop, now, permission)
         if tally is not None:

@@ -21,12 +21,23 @@ class ConfirmationChecker:
         # What was final at the start of a process, or at any time since in that process.
         self._minimum_rounds: WeakKeyDictionary[Process, int] = WeakKeyDictionary()
         hooks.on_sync.append(self._record_batch)
+        hooks.on_phone_write.append(self._record_phone_state)
         hooks.on_start.append(self._check_process)
         hooks.on_progress.append(self._check_process)
 
     def record_phone(self, voter: int, height: int) -> None:
         """A phone has stored the decision of `height`, which a gateway has served."""
         self._storing_peers[height].add(voter)
+
+    def _record_phone_state(self, process: Process) -> None:
+        assert process.phone is not None
+        state = process.phone.phone.state
+        for held in filter(None, (state.final_result, state.decided_result)):
+            result = held.statement
+            decision = self._chain.finals.get(result.round_number)
+            if decision is None or decision.compute_hash() != result.decision_hash:
+                raise ViolationError("agreement", f"phone {process.index} has stored {result}")
+            self.record_phone(process.index, decision.height)
 
     def _record_batch(self, process: Process, batch: WriteBatch) -> None:
         for table, height, _ in batch.rows:
@@ -53,6 +64,7 @@ class ConfirmationChecker:
         peers = self._storing_peers[decision.height].union(acceptors[decision.compute_hash()])
         for height in range(decision.height, self._chain.epoch.height + 1):
             registered = self._chain.get_epoch(height).registry.indices
+            registered |= decision.expired_phones  # they leave only once the round is final
             if 2 * len(peers.intersection(registered)) > len(registered):
                 return
         detail = f"peer {process.index} calls round {round_number} final; only {peers} have it"

@@ -19,7 +19,7 @@ from tallynet.simulation.frames import FAULT_TYPES, get_fault_type
 from tallynet.simulation.ledger import CORRUPT_FRAGMENT
 from tallynet.simulation.network import Cut
 from tallynet.simulation.node import Node, Process
-from tallynet.simulation.scenario import Fault, LinkFaults
+from tallynet.simulation.scenario import Fault, LinkFaults, convert_to_phone
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
 
@@ -208,7 +208,8 @@ class FaultInjector:
 
     def _diverge_node(self, node: Node) -> None:
         simulation = self._simulation
-        has_chain = all(other.storage.get_height() > 1 for other in simulation.nodes.values())
+        peers = [other for other in simulation.nodes.values() if not other.member.is_intermittent]
+        has_chain = node in peers and all(other.storage.get_height() > 1 for other in peers)
         if has_chain and node.process is not None and len(node.process.peer.registry.acceptors) > 1:
             self._crash_node(node)
             start_diverged_process(simulation, node.index)
@@ -354,10 +355,12 @@ class FaultInjector:
         nodes = self._simulation.nodes
         if len(nodes) < len(self._scenario.genesis.members) + _MAX_JOIN_COUNT:
             member = replace(node.member, index=len(nodes), signature=b"")
+            member = convert_to_phone(member) if member.is_intermittent else member
             self._simulation.add_node(member).start_process()
 
     def _remove_nodes(self, node: Node) -> None:
-        operator = self._random.choice(list(self._simulation.nodes.values())).process
+        nodes = self._simulation.nodes.values()
+        operator = self._random.choice([n for n in nodes if not n.member.is_intermittent]).process
         if operator is None or not operator.is_active or not operator.peer.is_ready:
             return
         peers = self._draw_group(node) if self._random.random() < 0.2 else [node.index]

@@ -10,6 +10,22 @@ from tallynet.protocol.messages.frames import MESSAGE_TYPES, encode_messages
 FAULT_TYPES: tuple[type, ...] = (*MESSAGE_TYPES, AppendReference, LogReference)
 
 
+class PhoneRequest(Message, tag=250):
+    """An HTTPS request. It is no message of the protocol, and is never decoded."""
+
+    request_id: int
+    route: str
+    query: dict[str, str]
+    body: bytes
+
+
+class PhoneAnswer(Message, tag=251):
+    request_id: int
+    status_code: int
+    body: bytes
+    retry_after_seconds: int | None
+
+
 def get_fault_type(message: Message) -> type:
     """Return the type by which a fault selects `message`. References are selected separately."""
     if type(message) is CellRequest and type(message.request) in (AppendReference, LogReference):

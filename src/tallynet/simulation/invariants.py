@@ -110,7 +110,7 @@ class InvariantChecker:
 
     def _check_readiness(self, process: Process) -> None:
         start = self._starts[process.index]
-        if start.ready_height is None and process.peer.is_ready:
+        if start.ready_height is None and process.phone is None and process.peer.is_ready:
             start.ready_height = self._chain.observe_process(process)
             if start.ready_height < start.chain_height:
                 raise ViolationError(
@@ -128,9 +128,6 @@ class InvariantChecker:
 
     def _check_batch(self, process: Process, batch: WriteBatch) -> None:
         for (table, height, name), row in batch.rows.items():
-            if process.node.member.is_intermittent and table in (Table.ACCEPTOR, Table.FRAGMENT):
-                detail = f"the intermittent peer {process.index} writes to {table.name} {height}"
-                raise ViolationError("role", detail)
             if table is Table.CLOSED_SET:
                 self._check_stored_set(height, int.from_bytes(name), decode_value(row, Admissions))
             elif table is Table.ADMISSION:  # a leader's `Admission` for itself is in no frame

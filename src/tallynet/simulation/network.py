@@ -9,10 +9,10 @@ from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.base import Message
-from tallynet.protocol.messages.frames import decode_messages, encode_frames
+from tallynet.protocol.messages.frames import decode_messages, encode_frames, encode_messages
 from tallynet.protocol.messages.relay import RelayChunk
 from tallynet.runtime.framing import MAX_FRAME_BYTES
-from tallynet.simulation.frames import Frame, get_fault_type
+from tallynet.simulation.frames import Frame, PhoneAnswer, PhoneRequest, get_fault_type
 from tallynet.simulation.link import Link
 from tallynet.simulation.node import Environment, Hooks, Node, Process
 from tallynet.simulation.scenario import LinkFaults
@@ -53,6 +53,7 @@ class Network:
         self.max_frame_bytes = MAX_FRAME_BYTES  # a larger frame closes its connection
         self.message_counts: Counter[int] = Counter()  # by sender
         self._scenario = environment.scenario
+        environment.cut_checks.append(lambda source, other: self.is_cut(source, other, 1))
         self.attach_hooks(environment.hooks)
 
     def add_node(self, node: Node) -> None:
@@ -133,6 +134,10 @@ class Network:
             return
         if self.lost_types:
             messages = [item for item in messages if get_fault_type(item) not in self.lost_types]
+        if messages and isinstance(messages[0], PhoneRequest | PhoneAnswer):
+            frame = Frame(messages, encode_messages(messages), self.scheduler.now, process.cause)
+            self.transports[process.index].send_frame(destination, frame)
+            return
         encodings = encode_frames(messages) if messages else []
         is_shared = len(encodings) == 1 and not self._scenario.is_encoded
         for data in encodings:
@@ -151,7 +156,7 @@ class Network:
                 return
         if (process := self.transports[destination].process) is None:
             return
-        if source in process.peer.registry.removed:
+        if source in process.peer.registry.removed and type(frame.messages[0]) is not PhoneRequest:
             self.fail_connection(source, destination)
             return
         process.receive_frame(source, frame.messages, frame)

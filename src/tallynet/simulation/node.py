@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from tallynet.protocol.driver import PeerDriver
 from tallynet.protocol.environment.disk import build_initial_batch
@@ -15,12 +15,17 @@ from tallynet.protocol.messages.base import Message
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.records.server_lists import extend_lists
+from tallynet.protocol.roles.gateway.answers import Answer
 from tallynet.simulation import machine
-from tallynet.simulation.frames import Frame
-from tallynet.simulation.scenario import Scenario, derive_simulated_key
+from tallynet.simulation.frames import Frame, PhoneAnswer, PhoneRequest
+from tallynet.simulation.phone_peer import PhonePeer
+from tallynet.simulation.scenario import Scenario
 from tallynet.simulation.scheduler import Clock, Scheduler
+from tallynet.simulation.server_lists import derive_simulated_key
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
+from tallynet.voter_protocol.statements import ServerList
 
 _MAX_IMMEDIATE_TIMEOUT_COUNT = 200
 
@@ -42,6 +47,7 @@ class Hooks:
     on_timer_start: list[Callable[["Process"], None]] = field(default_factory=list)
     on_progress: list[Callable[["Process"], object]] = field(default_factory=list)
     on_answer: list[Callable[["Process", int, str], None]] = field(default_factory=list)
+    on_phone_write: list[Callable[["Process"], None]] = field(default_factory=list)
     on_note: list[Callable[[str], None]] = field(default_factory=list)
 
     def add_note(self, text: str) -> None:
@@ -57,7 +63,9 @@ class Environment:
     hooks: Hooks
     # The CPU clock for a peer's protocol code. Without one, that code takes no time.
     read_cpu_time: Callable[[int], float] | None = None
-    certified_acceptors: set[int] = field(default_factory=set)  # as their handshakes would show
+    nodes: dict[int, "Node"] = field(default_factory=dict)
+    server_lists: list[ServerList] = field(default_factory=list)  # after that of the genesis
+    cut_checks: list[Callable[[int, int], bool]] = field(default_factory=list)  # of two nodes
 
 
 class Node:
@@ -72,8 +80,6 @@ class Node:
         self.host = host
         self.member = member
         self.index = member.index
-        if not member.is_intermittent:
-            environment.certified_acceptors.add(member.index)
         self.contacts = {contact.index: contact for contact in contacts}
         self.storage = Storage()
         self.storage.apply_batch(build_initial_batch())
@@ -145,14 +151,15 @@ class Process(PeerDriver):
         arguments = node.member, node.storage, random.getrandbits(128), self.clock.read_time()
         self.origin, self._contacts = node.storage.origin, node.contacts
         is_gateway = scenario.genesis.server_list and node.member.is_dialable
+        self.phone = self._create_phone(*arguments) if node.member.is_intermittent else None
         super().__init__(
-            Peer(
+            cast(Peer, self.phone)
+            or Peer(
                 scenario.genesis,
                 *arguments,
                 scenario.timing,
                 contacts=list(self._contacts),
                 origin=self.origin,
-                has_acceptor_certificate=environment.certified_acceptors.__contains__,
                 gateway_key=derive_simulated_key(self.index) if is_gateway else None,
             )
         )
@@ -174,6 +181,8 @@ class Process(PeerDriver):
         self.is_running = self.is_active = False
         if is_batch_kept:
             self._store_batch()
+        if self.phone is not None:
+            self.phone.close_tasks()
         for listener in self._hooks.on_stop:
             listener(self)
 
@@ -189,6 +198,8 @@ class Process(PeerDriver):
         self._restart_timer()
 
     def can_dial(self, peer: int) -> bool:
+        if self.phone is not None:
+            return True
         member = self.peer.registry.members.get(peer) or self._contacts.get(peer)
         return member is not None and member.is_dialable
 
@@ -202,9 +213,30 @@ class Process(PeerDriver):
         return result
 
     def complete_step(self) -> None:
-        if self.peer.postponed_decision is not None:
+        if self.phone is None and self.peer.postponed_decision is not None:
             self.call_peer(self.peer.complete_step)
             self.request_flush()
+
+    def find_reachable_process(self, server: int) -> "Process | None":
+        environment = self.node.environment
+        process, pairs = environment.nodes[server].process, (self.index, server)
+        is_cut = any(check(*pairs) or check(*pairs[::-1]) for check in environment.cut_checks)
+        return process if process is not None and process.is_active and not is_cut else None
+
+    def _create_phone(self, member: Member, storage: Storage, seed: int, now: float) -> PhonePeer:
+        """Its application has the newest server list, from which it takes only the addresses."""
+
+        def find_peer(server: int) -> Peer | None:
+            process = self.find_reachable_process(server)
+            return None if process is None else process.peer
+
+        def report_write() -> None:
+            for listener in self._hooks.on_phone_write:
+                listener(self)
+
+        genesis, lists = self._scenario.genesis, self.node.environment.server_lists
+        newest = lists[-1] if lists else extend_lists((), [genesis.server_list])[0].content
+        return PhonePeer(genesis, member, storage, seed, now, newest, find_peer, report_write)
 
     # Events
 
@@ -263,11 +295,23 @@ class Process(PeerDriver):
             listener(self, sender, messages)
         try:
             for message in messages:
-                self.call_peer(self.peer.handle_message, sender, message)
+                if isinstance(message, PhoneRequest):
+                    self._handle_phone_request(sender, message)
+                else:
+                    self.call_peer(self.peer.handle_message, sender, message)
         except RemoteProtocolError:
             if not self.node.is_diverged:
                 raise
             self.report_failure(sender)  # the runtime closes the connection
+
+    def _handle_phone_request(self, phone: int, request: PhoneRequest) -> None:
+        def send_answer(answer: Answer) -> None:
+            if self.is_running:
+                self._send_messages(phone, [PhoneAnswer(0, request.request_id, *answer)])
+
+        assert self.peer.gateway is not None
+        arguments = request.route, request.query, request.body, send_answer
+        self.call_peer(self.peer.gateway.handle_request, *arguments)
 
     # Effects
 
@@ -282,6 +326,9 @@ class Process(PeerDriver):
             listener(self)
 
     def _send_messages(self, peer: int, messages: list[Message]) -> None:
+        node = self.node.environment.nodes.get(peer)
+        if node and node.member.is_intermittent and type(messages[0]) is not PhoneAnswer:
+            raise ViolationError("role", f"peer {self.index} sends {messages} to phone {peer}")
         if peer == self.index:
             raise ViolationError("driver_contract", f"peer {self.index} sends to itself")
         for listener in self._hooks.on_send:

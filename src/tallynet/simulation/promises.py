@@ -159,7 +159,7 @@ class PromiseChecker:
             admitting = (h for h in heights if self._invariants.get_admitted_id(h, peer))
             self._invariants.check_admission(next(admitting, heights[-1]), peer, vote_id)
         is_saved = process.node.storage.read_row(Key(Table.VOTE, round_number)) is not None
-        if round_number > process.peer.last_decided_round and not is_saved:
+        if round_number > process.peer.last_decided_round and not (is_saved or process.phone):
             raise ViolationError("durability", f"{subject} is acknowledged before its fsync")
         if round_number in self.rounds:
             self._check_acknowledged_vote(round_number, peer, vote_id)

@@ -13,7 +13,7 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.simulation.link import MOBILE_LINKS, UNLIMITED_LINK, LinkClass
 from tallynet.simulation.machine import MachineClass
-from tallynet.voter_protocol.keys import SigningKey, derive_signing_key
+from tallynet.simulation.server_lists import derive_simulated_key, sign_server_list
 
 OPERATOR_PRIVATE_KEY = bytes(32)  # of every simulated network
 
@@ -158,17 +158,23 @@ def build_member(
     accepts_inbound: bool = True,
     is_intermittent: bool = False,
 ) -> Member:
-    return Member(index, b"", "", 0, uplink_kbps, 0, cohort, accepts_inbound, b"", is_intermittent)
+    member = Member(index, b"", "", 0, uplink_kbps, 0, cohort, accepts_inbound)
+    return convert_to_phone(member) if is_intermittent else member
 
 
-def derive_simulated_key(index: int) -> SigningKey:
-    """Return the key with which a server or a phone signs in the voter protocol."""
-    return derive_signing_key(index.to_bytes(4))
+def convert_to_phone(member: Member) -> Member:
+    signing_key = derive_simulated_key(member.index).public_key
+    return structs.replace(member, is_intermittent=True, signing_key=signing_key)
 
 
-def build_genesis(settings: Settings, members: Iterable[Member]) -> Genesis:
+def build_genesis(
+    settings: Settings, members: Iterable[Member], has_gateways: bool = False
+) -> Genesis:
     public_key = Ed25519PrivateKey.from_private_bytes(OPERATOR_PRIVATE_KEY).public_key()
-    return Genesis(settings, public_key.public_bytes_raw(), tuple(members))
+    entries, server_list = tuple(members), b""
+    if has_gateways or any(member.is_intermittent for member in entries):
+        server_list = sign_server_list(settings, (m.index for m in entries if m.is_dialable))
+    return Genesis(settings, public_key.public_bytes_raw(), entries, server_list)
 
 
 def generate_scenario(seed: int) -> Scenario:
@@ -190,7 +196,7 @@ def _generate_scenario_without_handover(seed: int) -> Scenario:
 def _add_sleep(random: Random, scenario: Scenario) -> Scenario:
     members = scenario.genesis.members
     always_on_count = min(len(members) - 1, random.choice([1, 3, 3, 4, 5, len(members) // 2]))
-    members = [structs.replace(m, is_intermittent=m.index >= always_on_count) for m in members]
+    members = [convert_to_phone(m) if m.index >= always_on_count else m for m in members]
     sleep = Sleep(
         day_seconds=random.choice([20, 60]),
         waking_share=random.choice([0.2, 1, 1]),
@@ -203,6 +209,7 @@ def _add_sleep(random: Random, scenario: Scenario) -> Scenario:
         scenario.genesis.settings,
         target_participation_percent=random.choice([60, 60, 80, 100]),
         target_timeout_seconds=random.choice([0.5, 1]) * sleep.day_seconds,
+        expire_after_rounds=random.choice([1, 1, 10]),
     )
     return replace(scenario, genesis=build_genesis(settings, members), sleep=sleep)
 

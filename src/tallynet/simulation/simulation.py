@@ -17,6 +17,7 @@ from tallynet.simulation.deletion_checker import DeletionChecker
 from tallynet.simulation.invariants import InvariantChecker
 from tallynet.simulation.ledger import Ledger
 from tallynet.simulation.ledger_checker import LedgerChecker
+from tallynet.simulation.list_publisher import ListPublisher
 from tallynet.simulation.machine import Machine, MachineClass
 from tallynet.simulation.network import Cut, Network
 from tallynet.simulation.node import Environment, Hooks, Node, Process
@@ -40,11 +41,11 @@ class Simulation:
         self.scheduler = Scheduler()
         self.random = Random(f"run {scenario.seed}")
         self.hooks = Hooks()
-        self.nodes: dict[int, Node] = {}
         self.clients: dict[int, Client] = {}
         self._environment = Environment(
             scenario, self.scheduler, self.random, self.hooks, read_cpu_time
         )
+        self.nodes = self._environment.nodes
         self._machines = [Machine(self.scheduler, item) for item in scenario.machines]
         self._stopped_marks: Counter[Mark] = Counter()
         self.chain = Chain(self._environment)
@@ -56,6 +57,7 @@ class Simulation:
         self.promises = PromiseChecker(settings, self.chain, self.ledgers, self.invariants)
         DeletionChecker(settings, self.hooks, self.chain, self.ledgers, self.promises)
         self.network = Network(self._environment)
+        self.lists = ListPublisher(self._environment, self.chain, self.sign_change)
         self.hooks.on_progress.append(lambda process: self.clients[process.index].schedule_poll())
         self.hooks.on_stop.append(self._handle_stop)
         for member in scenario.genesis.members:
@@ -78,7 +80,8 @@ class Simulation:
         contacts = []
         if member.index not in self.chain.get_epoch(BOOTSTRAP_HEIGHT).registry.members:
             member = self.sign_change(member)
-            contacts = [node.member for node in self.nodes.values() if node.member.signature]
+            members = (node.member for node in self.nodes.values())
+            contacts = [m for m in members if m.signature and not m.is_intermittent]
         machines = self._machines or [Machine(self.scheduler, MachineClass())]
         host = machines[member.index % len(machines)]
         node = self.nodes[member.index] = Node(self._environment, member, host, contacts)
@@ -108,7 +111,12 @@ class Simulation:
         return cut
 
     def request_removal(self, process: Process, peers: Iterable[int]) -> None:
-        removals = [self.sign_change(Removal(peer, allows_single_server=True)) for peer in peers]
+        """If the phones' server list needs them, it waits for another list, as an operator does."""
+        indices = list(peers)
+        if not self.lists.prepare_removal(indices):
+            self.scheduler.call_later(1, self._repeat_removal_request, process, indices)
+            return
+        removals = [self.sign_change(Removal(peer, allows_single_server=True)) for peer in indices]
         process.call_peer(process.peer.requests.submit_removals, removals)
         process.request_flush()
 
@@ -157,6 +165,10 @@ class Simulation:
 
     def is_caught_up(self, peer: int) -> bool:
         process = self.nodes[peer].process
+        if process is not None and process.phone is not None:
+            state = process.phone.phone.state
+            confirmed_round = state.last_final_round + state.is_confirmed
+            return process.phone.is_ready and confirmed_round >= self.last_final_round
         return (
             process is not None
             and process.peer.is_ready
@@ -192,6 +204,10 @@ class Simulation:
             return not any(self.clients[peer].is_waiting for peer in self.registered)
 
         self.wait_until(is_answered, timeout, "an answer to every request")
+
+    def _repeat_removal_request(self, process: Process, peers: list[int]) -> None:
+        if process.is_running:
+            self.request_removal(process, peers)
 
     def _handle_stop(self, process: Process) -> None:
         self._stopped_marks += process.peer.marks

@@ -10,8 +10,10 @@ from tallynet.voter_protocol.fields import (
     DIGEST,
     INDEX,
     POSITIVE,
+    TEXT,
     U8,
     U32,
+    Bounded,
     FormatError,
     Nested,
     Reader,
@@ -25,7 +27,7 @@ MAX_ENVELOPE_BYTES = 128 * 1024  # all sections of a body, except the payload
 
 _SERVER_LIST_TAG = 2
 # The other sections occur at most once.
-_SECTIONS = {1: "signed", 3: "status", 6: "evidence", 4: "transfer", 5: "payload"}
+_SECTIONS = {1: "signed", 3: "status", 6: "evidence", 7: "response", 4: "transfer", 5: "payload"}
 
 _Value = TypeVar("_Value")
 
@@ -56,11 +58,21 @@ class Transfer(Record, frozen=True):
         return cls(base_round, len(payload), hashlib.sha256(payload).digest(), offset)
 
 
+class Response(Record, frozen=True):
+    """The head of the answer to a `Read`. The payload section has the content."""
+
+    FIELDS = (Bounded(100, 599), TEXT)
+
+    status_code: int
+    content_type: str
+
+
 _RECORD_TYPES: dict[str, type[Record]] = {
     "signed": Signed,
     "status": Status,
     "evidence": Signed,
     "transfer": Transfer,
+    "response": Response,
 }
 
 
@@ -69,6 +81,7 @@ class Body(Struct, frozen=True, kw_only=True):
     signed: Signed | None = None
     status: Status | None = None
     evidence: Signed | None = None
+    response: Response | None = None
     transfer: Transfer | None = None
     payload: bytes | None = None
 

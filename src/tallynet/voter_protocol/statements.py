@@ -24,7 +24,16 @@ MAX_SERVER_COUNT = 15
 VOTE_ID_BYTES = 20  # a vote's id is this prefix of its digest
 NO_VOTE_ID = bytes(VOTE_ID_BYTES)
 NO_DIGEST = bytes(32)
+_SHORT_VOTE_ID_BYTES = 8  # of a vote that release 0.2.0 or an earlier one has admitted
 _PUBLIC_KEY, _VOTE_ID = Fixed(PUBLIC_KEY_BYTES), Fixed(VOTE_ID_BYTES)
+
+
+def pad_vote_id(vote_id: bytes) -> bytes:
+    return vote_id.ljust(VOTE_ID_BYTES, b"\0")
+
+
+def matches_vote_digest(vote_id: bytes, vote_digest: bytes) -> bool:
+    return vote_id in (vote_digest[:VOTE_ID_BYTES], pad_vote_id(vote_digest[:_SHORT_VOTE_ID_BYTES]))
 
 
 class Task(Record, frozen=True):
@@ -84,6 +93,7 @@ class ServerList(Statement, frozen=True):
         U8,
         Repeated(Nested(Server), MAX_SERVER_COUNT),
         BLOB,
+        POSITIVE,
     )
 
     sequence: int
@@ -92,6 +102,7 @@ class ServerList(Statement, frozen=True):
     quorum: int
     servers: tuple[Server, ...]
     tls_root: bytes  # a DER certificate; empty: the platform's authorities
+    minimum_label_votes: int = 1  # the network's setting
 
     def __post_init__(self) -> None:
         count = len(self.servers)
@@ -140,6 +151,23 @@ class Confirmation(Statement, frozen=True):
     decision_hash: bytes
 
 
+class Presence(Statement, frozen=True):
+    CONTEXT = b"TLY1PRES"
+    FIELDS = (DIGEST, INDEX, INDEX, DIGEST)
+
+    voter: int
+    voted_round: int  # the last one in which the phone needs no further receipt, or 0
+    nonce: bytes  # asks for a `Freshness`, unless it is `NO_DIGEST`
+
+
+class Read(Statement, frozen=True):
+    CONTEXT = b"TLY1READ"
+    FIELDS = (DIGEST, INDEX, TEXT)
+
+    voter: int
+    target: str  # the path and the query of a GET request to a peer's HTTP API
+
+
 class ServerStatement(Statement, frozen=True):
     """It counts with the signatures of a quorum of the list that it names."""
 
@@ -164,6 +192,17 @@ class Participation(ServerStatement, frozen=True):
     decision_hash: bytes
     is_counted: bool
     vote_id: bytes  # `NO_VOTE_ID` if no vote is counted, or the servers no longer have its id
+
+
+class Freshness(ServerStatement, frozen=True):
+    """`round_number` was not final when the phone chose `nonce`."""
+
+    CONTEXT = b"TLY1FRSH"
+    FIELDS = (DIGEST, POSITIVE, POSITIVE, INDEX, DIGEST, FLAG)
+
+    voter: int
+    nonce: bytes
+    is_decided: bool
 
 
 class Result(ServerStatement, frozen=True):

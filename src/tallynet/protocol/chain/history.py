@@ -128,6 +128,7 @@ class History:
         self._reachability = RecentReachability(absence_seconds)
         self._registry = build_registry(genesis)
         self._applied_count = 0  # of `_membership_heights`, in `_registry`
+        self._previous_registry = (0, self._registry)  # that of a `Final` which has changed it
         self.get_decision = lru_cache(maxsize=CACHED_DECISION_COUNT)(self._load_decision)
         self._last_hash = genesis.compute_digest()
         self._index_stored_decisions()
@@ -387,9 +388,12 @@ class History:
 
     def build_registry(self, height: int) -> Registry:
         change_count = bisect.bisect_left(self._membership_heights, height)
+        if change_count == self._previous_registry[0]:
+            return self._previous_registry[1]
         if change_count < self._applied_count:
             return self._apply_changes(build_registry(self._genesis), 0, change_count)
         if change_count > self._applied_count:
+            self._previous_registry = (self._applied_count, self._registry)
             self._registry = self._apply_changes(self._registry, self._applied_count, change_count)
             self._applied_count = change_count
         return self._registry
@@ -401,4 +405,5 @@ class History:
             [member for decision in decisions for member in decision.joins],
             (removal for decision in decisions for removal in decision.removals),
             reduce(merge_rates, (decode_uplinks(item.uplinks) for item in decisions), NO_RATES),
+            (decision.phones for decision in decisions if decision.phones),
         )

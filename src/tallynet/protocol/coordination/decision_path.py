@@ -40,7 +40,6 @@ class DecisionPath:
         self._clock = services.environment.clock
         self._outbox = services.environment.outbox
         self._index = services.environment.identity.index
-        self._is_intermittent = services.environment.identity.certificate.is_intermittent
         self._timing = services.environment.identity.timing
         self._incumbents = services.environment.incumbents
         self._epoch = services.history.epoch
@@ -70,13 +69,12 @@ class DecisionPath:
             return
         self._decided = Decided(self._epoch.height + 1, decision_hash)
         self._relay.end_broadcasts()
-        if self._is_intermittent:
-            return
         self._silent_nodes |= self._relay.find_silent_nodes()
         for_servers = replace(self._decided, silent_nodes=self._silent_nodes)
         peers = [*self._relay.list_downstream_peers(), *self._disperser.voters]
         if self._cell_leader.is_leading:
             peers += [*self._cell.holders, *self._cell_leader.list_waiting_voters()]
+        peers = [peer for peer in peers if peer in self._epoch.registry.acceptors]
         orphans, servers = self._list_orphans(), self._epoch.registry.servers
         for peer in dict.fromkeys(peers):
             if peer != self._index and peer not in orphans:

@@ -33,7 +33,6 @@ class ReportRouting:
         requester: FreshnessRequester,
     ) -> None:
         self._outbox = services.environment.outbox
-        self._is_intermittent = services.environment.identity.certificate.is_intermittent
         self._heartbeats = services.heartbeats
         self._forwarder = services.forwarder
         self._router = router
@@ -68,7 +67,7 @@ class ReportRouting:
         if message.level == self._router.top_level:
             self._proposer.election.redirect_peer(sender)
             self._proposer.supervisor.losses.add_report(message)
-        elif not self._is_intermittent:  # no server takes its word for a loss
+        else:
             self._report_forwarder.handle_loss(message)
 
     def route_refusal(self, sender: int, refusal: RouteRefused) -> None:

@@ -69,6 +69,7 @@ class Mark(enum.Enum):
     CHECKPOINT_FOR_SIZE = enum.auto()
     CHECKPOINT_ADOPTED = enum.auto()
     UPLINK_CORRECTED = enum.auto()
+    PHONES_EXPIRED = enum.auto()
     REMOVAL_REFUSED = enum.auto()
     REMOVAL_DEFERRED = enum.auto()
     REPAIRED_FRAGMENT_REQUESTED = enum.auto()

@@ -4,11 +4,13 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from tallynet.consensus.peer_set import PeerIndex
+from tallynet.consensus.peer_set import PeerIndex, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.records.cell_log import Admissions, NewVoteId
 
+Nonce = Annotated[bytes, Meta(min_length=32, max_length=32)]
 RoundNumber = Annotated[int, Meta(ge=1, le=2**31 - 1)]
+PRESENCE_LEASE_SECONDS = 10.0  # for which a round waits for a phone that has fallen silent
 
 
 class PhoneAdmitRequest(AttemptMessage, tag=110):
@@ -45,7 +47,21 @@ class SignatureRequest(Message, tag=114):
     results: tuple[tuple[RoundNumber, bool], ...] = ()  # with whether the result must be final
     receipts: tuple[tuple[RoundNumber, PeerIndex], ...] = ()  # of voters that a decision lists
     confirmations: tuple[bytes, ...] = ()  # each a `Signed` of a phone
+    late_voters: tuple[PeerIndex, ...] = ()  # they need no signature, and have not been idle
+    freshness: tuple[tuple[RoundNumber, PeerIndex, Nonce], ...] = ()  # of `Freshness` statements
 
 
 class SignatureReply(Message, tag=115):
     signatures: list[tuple[bytes, bytes]]  # each statement, with the sender's signature
+
+
+class RunningPhones(AttemptMessage, tag=116):
+    """The phones that are connected to the sender, and may yet vote in the open round."""
+
+    phones: PeerSet
+
+
+class IdlePhones(AttemptMessage, tag=117):
+    """The phones of which the sender has seen nothing in `expire_after_rounds` final rounds."""
+
+    phones: PeerSet

@@ -47,10 +47,6 @@ class HistoryPage(Message, tag=4):
             raise RemoteProtocolError(f"a decision cannot be decoded: {error}") from error
 
 
-class RecoveryNotice(Message, tag=9):
-    """The sender has a recovery order of the operator; see chain/trust.py."""
-
-
 class LabelsRequest(Message, tag=5):
     """Asks for `round_number`, and for as many of the further rounds as fit in `page_bytes`."""
 

@@ -9,6 +9,7 @@ from tallynet.consensus.peer_set import PeerIndex, PeerSet
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.records.key_order import KeyOrders
+from tallynet.protocol.records.phone_changes import Registrations
 
 # A blocked batch is accepted, but cannot take effect before some peer returns or the operator acts.
 Verdict = Literal["accepted", "blocked", "refused"]
@@ -33,6 +34,8 @@ class ChangeRequest(AttemptMessage, tag=27):
     batches: tuple[PeerSet, ...] = ()
     removal_counts: tuple[Natural, ...] = ()  # by batch: the length of its slice of `removals`
     dry_run_flags: tuple[bool, ...] = ()  # by batch: whether it asks only for the verdict
+    # A server has authenticated each of these phones.
+    registrations: Registrations = field(default_factory=dict)
 
 
 class RemovalReply(Message, tag=70):

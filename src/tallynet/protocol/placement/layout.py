@@ -57,11 +57,11 @@ def rotate_items(items: Sequence[int], offset: int) -> Iterator[int]:
 class Cell:
     index: int
     holders: tuple[int, ...]  # high-bandwidth ones first; holder i stores fragment i of each vote
-    other_voters: tuple[int, ...]
+    other_voters: tuple[int, ...]  # without the phones, which have no role and no delegate
     slice_count: int  # the holders below this index store data slices, and the others parity
     high_bandwidth_count: int  # the holders below this index are preferred for extra work
     leader_count: int  # this many of the last high-bandwidth holders are reserved as leaders
-    voters: PeerSet  # holders included
+    voters: PeerSet  # holders and phones included
     rule: QuorumRule
     slow_holders: frozenset[int]  # at high-bandwidth indices, for lack of faster peers
     other_servers: tuple[int, ...]  # those of `other_voters` that accept connections
@@ -85,7 +85,7 @@ class Cell:
         )
 
     def iterate_leaders(self, height: int) -> Iterator[int]:
-        """Yield every voter: two high-bandwidth holders, then further ones and the others in turn.
+        """Yield every peer: two high-bandwidth holders, then further ones and the others in turn.
 
         The others do not rotate, since the last of them can be low-bandwidth. Outbound-only
         voters follow every server, because each of them leads only itself.
@@ -191,7 +191,10 @@ class LazyCells:
         order = order[np.lexsort((~is_preferred[order], ~is_available[order]))]
         holder_count = max(placement.minimum_holder_count, int(is_available[ordinals].sum()))
         members = placement.registry.members
-        voters, peers = members.peers[ordinals], members.peers[order]
+        voters, peers = (
+            members.peers[ordinals[~members.intermittent_mask[ordinals]]],
+            members.peers[order],
+        )
         holders = tuple(peers[: min(holder_count, placement.cell_holder_count)].tolist())
         # A cell never counts on a wiped holder, since an abort is always available instead.
         rule = QuorumRule(PeerSet.from_indices(holders), max(1, len(holders) // 10))
@@ -203,7 +206,7 @@ class LazyCells:
             placement.slice_count,
             placement.high_bandwidth_count,
             placement.leader_count,
-            rule.members | PeerSet.from_indices(others),
+            PeerSet.from_indices(members.peers[ordinals].tolist()),
             rule,
             placement.find_slow_peers(holders[: placement.high_bandwidth_count]),
             tuple(peer for peer in others if peer in placement.servers),

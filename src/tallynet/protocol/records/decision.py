@@ -14,6 +14,7 @@ from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.hashed_record import HashedRecord
 from tallynet.protocol.records.batch import Batch, Release, Sum
 from tallynet.protocol.records.key_order import KeyOrders
+from tallynet.protocol.records.phone_changes import PhoneChanges
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.records.uplinks import Uplinks
 
@@ -110,10 +111,15 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     # Final rounds without a sum, of which every server lacks a vote or a closed set. A later sum
     # revokes that: a voter or a backup can return with it.
     lost_rounds: tuple[Natural, ...] = ()
+    phones: PhoneChanges | None = None
+
+    @property
+    def expired_phones(self) -> PeerSet:
+        return NO_PEERS if self.phones is None else self.phones.expired
 
     @property
     def changes_registry(self) -> bool:
-        return bool(self.joins or self.removals or self.uplinks)
+        return bool(self.joins or self.removals or self.uplinks or self.phones)
 
     @property
     def is_rebalance(self) -> bool:

@@ -27,11 +27,14 @@ class Keyring:
     server_lists: tuple[PublishedList, ...] = ()  # oldest first
     # The first round that a recovery may have decided again, until a list tells the phones; or 0.
     first_replaced_round: int = 0
+    has_phones: bool = False  # whether any was ever registered; until then no list matters
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
         lists = extend_lists((), filter(None, [genesis.server_list]))
-        return cls(genesis.compute_digest(), genesis.operator_public_key, server_lists=lists)
+        has_phones = bool(genesis.packed_members.columns["is_intermittent"].any())
+        digest, public_key = genesis.compute_digest(), genesis.operator_public_key
+        return cls(digest, public_key, server_lists=lists, has_phones=has_phones)
 
     @property
     def network_id(self) -> bytes:
@@ -78,7 +81,9 @@ class Keyring:
     def apply_decision(self, decision: Decision) -> "Keyring":
         """The caller has verified the changes of `decision`."""
         keyring = self.apply_orders(decision.key_orders)
-        if decision.is_recovery and keyring.server_lists:
+        if not keyring.has_phones and any(member.is_intermittent for member in decision.joins):
+            keyring = replace(keyring, has_phones=True)
+        if decision.is_recovery and keyring.server_lists and keyring.has_phones:
             first_round = keyring.first_replaced_round or max(1, decision.round_number)
             keyring = replace(keyring, first_replaced_round=first_round)
         if not (decision.accepted_removals or self.accepted_removals):

@@ -26,6 +26,7 @@ from tallynet.protocol.records.uplinks import decode_uplinks
 from tallynet.protocol.replication.acceptor_rows import AcceptorRows
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.replication.ledger_checks import LayoutSource, check_ledger_changes
+from tallynet.protocol.replication.phone_checks import check_phone_changes
 from tallynet.tally.labels import Labels
 
 CELL_LOG = b"cell"
@@ -114,8 +115,6 @@ class FleetAcceptor(DurableAcceptor):
         ):
             self._outbox.count_mark(Mark.PROPOSAL_REFUSED)
             send_reply(Reply(request.ballot))
-        elif self._index not in self._epoch.layout.fleet_rule.members:
-            send_reply(Reply(request.ballot))  # an intermittent peer only keeps the labels
         else:
             if is_chosen:
                 self._record_choice()
@@ -172,6 +171,7 @@ class FleetAcceptor(DurableAcceptor):
             raise RemoteProtocolError("a removal names another key than the registered one")
         if decision.cluster_version or decision.settings_order:
             raise RemoteProtocolError("the decision sets cluster_version or settings_order")
+        check_phone_changes(epoch, decision)
         check_ledger_changes(epoch, decision, self._load_layout)
         if not isinstance(outcome, Final):
             return None

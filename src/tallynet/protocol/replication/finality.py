@@ -1,6 +1,6 @@
 """Whether the last decided round is final. See journal/bugs/min-1-minority-finalizes.md.
 
-With intermittent peers, the acceptors can be a minority of the registry. A round that they have
+With phones, the acceptors can be a minority of the registry. A round that they have
 decided is therefore *unconfirmed*, and hidden from clients, until two further phases have ended:
 
 1. A majority of all registered peers, plus half of the acceptors, has fsynced the decision and its
@@ -8,14 +8,15 @@ decided is therefore *unconfirmed*, and hidden from clients, until two further p
 2. A quorum of the acceptors has fsynced that fact. So the poll that answers a new process finds
    out whether any peer can have served the round.
 
-A peer votes in the next round only after that, so every earlier decided round is final.
+A peer votes in the next round only after that, so every earlier decided round is final. The phones
+that a `Final` expires still count in its phase 1, so a minority cannot expire the others.
 """
 
 import math
 from functools import partial
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import AcceptorStatus, count_required_confirmations
+from tallynet.consensus.quorum import AcceptorStatus, compute_share, count_required_confirmations
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.recent_removals import count_recent_removals
 from tallynet.protocol.environment.disk import Disk
@@ -45,13 +46,11 @@ class Finality:
         self.state = FINAL_STATE  # the fsynced part of `_written_state`
         self._written_state = FINAL_STATE
         self.required_count = 0
+        self.confirming_peers = NO_PEERS  # the registry, and the phones that the round expires
         self.vote_quorum = 0  # of `unconfirmed_decision`, whatever joins or leaves after it
         self._reported_count: int | None = None  # by a server that has this peer's confirmation
-        self._storing_servers = NO_PEERS  # those that have reported a count
-        self._proof_senders = NO_PEERS  # each has reached a quorum since this process started
-        self._was_ready = False  # whether this peer was ready when it received `_decision`
         self._unconfirmed_height: float = math.inf  # at which a poll has found no majority
-        self.handle_new_height(was_ready=False)
+        self.handle_new_height()
 
     @property
     def height(self) -> int:
@@ -78,35 +77,22 @@ class Finality:
         return self._history.needs_confirmations and self._written_state.has_majority
 
     @property
+    def may_be_final(self) -> bool:
+        """Whether this peer's disk allows another one to call the last decided round final."""
+        return self._written_state.has_majority
+
+    @property
     def confirmation_count(self) -> int:
         if self.state.has_majority:
             return self.required_count
-        peers = self.state.peers & self._history.epoch.registry.indices
+        peers = self.state.peers & self.confirming_peers
         return max(len(peers), self._reported_count or 0)
 
     @property
     def is_caught_up(self) -> bool:
         """Whether this peer has every round that was final before its process started."""
         is_polled = self._history.height >= self._unconfirmed_height
-        is_current = is_polled or not self._has_older_unconfirmed_decision
-        return is_current and not self.needs_server_count
-
-    @property
-    def needs_server_count(self) -> bool:
-        """An intermittent peer may stop once it is ready, so a server needs its confirmation.
-
-        That must be one of `list_proving_servers`, unless a non-server has forwarded the proof.
-        """
-        if not self._identity.certificate.is_intermittent or self.state.is_final or self._was_ready:
-            return False
-        return not self._storing_servers or all(
-            self._history.epoch.is_server(peer) and peer not in self._storing_servers
-            for peer in self._proof_senders
-        )
-
-    def list_proving_servers(self) -> list[int]:
-        """Return the servers that have forwarded a proof of freshness to this process."""
-        return list(filter(self._history.epoch.is_server, self._proof_senders))
+        return is_polled or not self._has_older_unconfirmed_decision
 
     @property
     def _has_older_unconfirmed_decision(self) -> bool:
@@ -115,41 +101,37 @@ class Finality:
             return False
         return self._freshness.get_acceptor_status(decision.height + 1) is not AcceptorStatus.FRESH
 
-    def handle_new_height(self, was_ready: bool) -> None:
-        """`was_ready`: whether this peer was ready at its previous height."""
+    def handle_new_height(self) -> None:
         history = self._history
         if not history.needs_confirmations:
             self._decision = None
             self.state = self._written_state = FINAL_STATE
             return
         if self._decision is None or self._decision.round_number != history.last_final_round:
-            self._load_state(history.get_final(history.last_final_round)[0])
-            self._storing_servers, self._was_ready = NO_PEERS, was_ready
+            self._decision = history.get_final(history.last_final_round)[0]
+            self._load_state(self._decision)
             if (decision := self.unconfirmed_decision) is not None:
                 registry = history.build_registry(decision.height)
                 self.vote_quorum = registry.compute_quorum(self._identity.settings)
         if not self._written_state.is_final:
+            registry = history.epoch.registry
+            expired = self._decision.expired_phones & registry.expired
+            self.confirming_peers = registry.indices | expired
             self.required_count = self._compute_required_count()
             self.merge_state(ConfirmationState(self._own))
 
-    def handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
-        if reply.nonce != self._identity.nonce:
-            return
-        self._proof_senders |= PeerSet.from_indices([sender])
-        if not reply.has_confirmations:
+    def handle_freshness_reply(self, reply: FreshnessReply) -> None:
+        if reply.nonce == self._identity.nonce and not reply.has_confirmations:
             self._unconfirmed_height = min(self._unconfirmed_height, reply.undecided_height)
 
-    def record_server_count(self, server: int, confirmation_count: int) -> None:
-        if server not in self._storing_servers:
-            self._storing_servers |= PeerSet.from_indices([server])
-            self._outbox.notify_progress()
+    def record_server_count(self, confirmation_count: int) -> None:
         self._reported_count = confirmation_count
 
     def merge_state(self, other: ConfirmationState) -> None:
         if self._decision is None:
             return
         state, registry = self._written_state | other, self._history.epoch.registry
-        if state.acceptors or len(state.peers & registry.indices) >= self.required_count:
+        if state.acceptors or len(state.peers & self.confirming_peers) >= self.required_count:
             state |= ConfirmationState(acceptors=self._own & registry.acceptors)
         quorum = registry.compute_decision_quorum(self._identity.settings)
         if len(state.acceptors & registry.acceptors) >= quorum:
@@ -160,7 +142,7 @@ class Finality:
             self._disk.call_after_sync(partial(self._handle_sync, self._decision, state))
 
     def _load_state(self, decision: Decision) -> None:
-        self._decision, self._reported_count, state = decision, None, EMPTY_STATE
+        self._reported_count, state = None, EMPTY_STATE
         if (row := self._disk.read_row(_KEY)) is not None:
             decision_hash, stored = decode_value(row, tuple[bytes, ConfirmationState])
             state = stored if decision_hash == decision.compute_hash() else state
@@ -173,10 +155,11 @@ class Finality:
         A later join need not raise the quorum, which can then be exactly half of both.
         """
         registry, removals = self._history.epoch.registry, count_recent_removals(self._history)
-        peer_count = len(registry.members) + removals.silent_count
-        maximum_count = registry.compute_quorum(self._identity.settings)
+        member_count = len(self.confirming_peers)
+        peer_count = member_count + removals.silent_count
+        maximum_count = compute_share(member_count, self._identity.settings.quorum_percent)
         if removals.has_later_joins and 2 * maximum_count == peer_count:
-            maximum_count = len(registry.members)
+            maximum_count = member_count
         return count_required_confirmations(peer_count, len(registry.acceptors), maximum_count)
 
     def _handle_sync(self, decision: Decision, state: ConfirmationState) -> None:

@@ -48,7 +48,6 @@ class Freshness:
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._nonce = environment.identity.nonce
-        self._is_acceptor = not environment.identity.certificate.is_intermittent
         self._disk = disk
         self._get_height = get_height
         self._undecided_height: float = math.inf
@@ -123,12 +122,12 @@ class Freshness:
     def list_incarnations(self, epoch: Epoch) -> Incarnations:
         """Return this acceptor's if a decision may name it. A recovery names every lost disk."""
         is_lost = epoch.height <= self._wiped_height
-        is_listed = self._is_acceptor and (epoch.names_incarnations or is_lost)
+        is_listed = epoch.names_incarnations or is_lost
         return ((self._index, self._record.incarnation),) if is_listed else ()
 
     def describe_disk(self, epoch: Epoch) -> str:
         """Return why this acceptor counts for no majority, or "" if it does count."""
-        if self._is_acceptor and self.get_acceptor_status(epoch.height) is AcceptorStatus.WIPED:
+        if self.get_acceptor_status(epoch.height) is AcceptorStatus.WIPED:
             is_restored = self._record.is_restored
             cause = "moved or restored from a backup" if is_restored else "lost or damaged"
             return f"its disk was {cause}, so that quorum needs most peers to have their disks"
@@ -139,7 +138,7 @@ class Freshness:
             # An operator who replaces disks in turn waits for `ready` before the next one.
             height = reply.undecided_height
             is_wiped = self.get_acceptor_status(height) is AcceptorStatus.WIPED
-            is_held = is_wiped and self._is_acceptor and self._index not in reply.tolerated
+            is_held = is_wiped and self._index not in reply.tolerated
             self._apply_proof(height, is_held)
 
     def handle_decisions(self, decisions: list[Decision]) -> None:

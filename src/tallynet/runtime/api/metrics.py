@@ -3,7 +3,7 @@
 import functools
 import importlib.metadata
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import get_args
 
@@ -12,8 +12,9 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoM
 from prometheus_client.registry import Collector
 
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.interface import Cause
+from tallynet.protocol.interface import Cause, Status
 from tallynet.protocol.messages.frames import WIRE_VERSION
+from tallynet.runtime.api.bodies import PeerStatus
 from tallynet.runtime.driver import Driver
 from tallynet.tally.accuracy import FleetAccuracy
 
@@ -23,6 +24,14 @@ def render_metrics(driver: Driver) -> bytes:
     registry.register(_PeerCollector(driver))
     if driver.gateway_durations is not None:
         registry.register(driver.gateway_durations)
+    ProcessCollector(registry=registry)
+    return generate_latest(registry)
+
+
+def render_status_metrics(status: PeerStatus) -> bytes:
+    """Return those that a phone has."""
+    registry = CollectorRegistry()
+    registry.register(_StatusCollector(status, status.storage_error is not None, status.accuracy))
     ProcessCollector(registry=registry)
     return generate_latest(registry)
 
@@ -41,15 +50,18 @@ def _measure_disk(state_path: Path) -> tuple[int, int] | None:
     return usage.total, usage.free
 
 
-class _PeerCollector(Collector):
-    def __init__(self, driver: Driver) -> None:
-        self._driver = driver
+def _describe_gauges(gauges: Iterable[tuple[str, str, float | None]]) -> Iterator[Metric]:
+    for name, description, value in gauges:
+        if value is not None:
+            yield GaugeMetricFamily(f"tallynet_{name}", description, value)
+
+
+class _StatusCollector(Collector):
+    def __init__(self, status: Status, is_failing: bool, accuracy: FleetAccuracy | None) -> None:
+        self._status, self._is_failing, self._accuracy = status, is_failing, accuracy
 
     def collect(self) -> Iterator[Metric]:
-        driver = self._driver
-        status, traffic = driver.get_status(), driver.transport.counters
-        abort_count = driver.requests.abort_count
-        disk, gateway = _measure_disk(driver.directory.state_path), driver.peer.gateway
+        status = self._status
         gauges = (
             ("ready", "1 if the peer is ready, 0 while it catches up.", status.state == "ready"),
             ("attempt", "Attempt of the open round.", status.attempt),
@@ -66,6 +78,32 @@ class _PeerCollector(Collector):
             ("reachable_peers", "Reachable always-on peers.", status.progress.reachable_count),
             ("decision_quorum", "Always-on peers that a decision needs.", status.decision_quorum),
             ("vote_pending", "1 while this peer's vote is not admitted.", status.vote == "pending"),
+            ("storage_failing", "1 while writes fail.", self._is_failing),
+        )
+        yield from _describe_gauges(gauges)
+        yield InfoMetricFamily("tallynet_build", "The running release.", _describe_build())
+        causes = GaugeMetricFamily(
+            "tallynet_cause", "1 for the cause for which the round is not final.", labels=["cause"]
+        )
+        for cause in get_args(Cause):
+            causes.add_metric([cause], cause == status.cause)
+        yield causes
+        if self._accuracy is not None:
+            yield _describe_accuracy(self._accuracy)
+        description = "Final rounds of the network."
+        yield CounterMetricFamily("tallynet_final_rounds", description, status.last_final_round)
+
+
+class _PeerCollector(Collector):
+    def __init__(self, driver: Driver) -> None:
+        self._driver = driver
+
+    def collect(self) -> Iterator[Metric]:
+        driver = self._driver
+        status, traffic = driver.get_status(), driver.transport.counters
+        abort_count = driver.requests.abort_count
+        disk, gateway = _measure_disk(driver.directory.state_path), driver.peer.gateway
+        gauges = (
             (
                 "round_opened_timestamp_seconds",
                 "When the round opened.",
@@ -75,9 +113,10 @@ class _PeerCollector(Collector):
             (
                 "gateway_signing",
                 "1 while this gateway signs certificates for phones.",
-                None if gateway is None else not gateway.signer.explain_refusal(),
+                None
+                if gateway is None or not driver.peer.keyring.has_phones
+                else not gateway.signer.explain_refusal(),
             ),
-            ("storage_failing", "1 while writes fail.", driver.storage_error is not None),
             ("disk_size_bytes", "Size of the file system of the state.", disk[0] if disk else None),
             (
                 "disk_free_bytes",
@@ -91,7 +130,6 @@ class _PeerCollector(Collector):
             ),
         )
         counters = (
-            ("final_rounds", "Final rounds of the network.", status.last_final_round),
             ("aborted_attempts", "Aborted attempts of the network.", abort_count),
             ("commits", "Fsynced database transactions.", driver.commit_count),
             ("sent_bytes", "TCP payload sent to peers.", traffic.sent_bytes),
@@ -101,18 +139,9 @@ class _PeerCollector(Collector):
             ("handshakes", "Completed handshakes.", traffic.handshakes),
             ("connection_failures", "Refused, reset or timed-out connections.", traffic.failures),
         )
-        for name, description, value in gauges:
-            if value is not None:
-                yield GaugeMetricFamily(f"tallynet_{name}", description, value)
-        yield InfoMetricFamily("tallynet_build", "The running release.", _describe_build())
-        causes = GaugeMetricFamily(
-            "tallynet_cause", "1 for the cause for which the round is not final.", labels=["cause"]
-        )
-        for cause in get_args(Cause):
-            causes.add_metric([cause], cause == status.cause)
-        yield causes
-        if (accuracy := driver.requests.read_accuracy()) is not None:
-            yield _describe_accuracy(accuracy)
+        is_failing, accuracy = driver.storage_error is not None, driver.requests.read_accuracy()
+        yield from _StatusCollector(status, is_failing, accuracy).collect()
+        yield from _describe_gauges(gauges)
         for name, description, value in counters:
             yield CounterMetricFamily(f"tallynet_{name}", description, value)
         marks = CounterMetricFamily("tallynet_marks", "Runs of a recovery branch.", labels=["mark"])

@@ -2,23 +2,20 @@
 
 import asyncio
 import contextlib
-import hashlib
 import time
 import weakref
 from collections.abc import Awaitable, Callable, Hashable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
-from tallynet.protocol.interface import VoteResult, VoteState
+from tallynet.protocol.interface import Status, VoteResult, VoteState
 from tallynet.protocol.peer import DEFAULT_TIMING
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
-from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
     MESSAGEPACK_TYPE,
-    Acknowledgement,
     MembershipRequest,
     PeerStatus,
     Pending,
@@ -34,18 +31,16 @@ from tallynet.runtime.api.parameters import (
 )
 from tallynet.runtime.api.remedies import REMEDIES, append_fault, explain_status
 from tallynet.runtime.api.router import Route
+from tallynet.runtime.api.votes import DEFAULT_VOTE_TIMEOUT_SECONDS, build_vote_response, read_vote
+from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.driver import Driver
 from tallynet.runtime.tasks import run_in_thread
 from tallynet.tally.labels import Labels
 from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.vector import (
-    ClassRangeError,
-    VectorLengthError,
     get_vector_buffer,
-    parse_vector,
 )
 
-DEFAULT_VOTE_TIMEOUT_SECONDS = 60.0
 # Tallies, and labels that a peer has missed, come from other peers. Without this minimum, a read
 # with the default timeout of 0 would fail on a healthy network.
 MINIMUM_FETCH_SECONDS = 10.0
@@ -54,16 +49,6 @@ TALLY_RELEASE_SECONDS = 10.0  # of waiting for capacity; the tally is then freed
 _FETCH_POLL_SECONDS = 0.9  # `Peer` keeps fetching while a request is repeated once a second
 # Votes and decisions report their progress. A vote's poll only renews the lease of a closed set.
 _WAIT_POLL_SECONDS = DEFAULT_TIMING.demand_lease_seconds / 2
-
-_VOTE_CONFLICTS = {
-    VoteState.ROUND_CLOSED: "round {} has closed without this vector",
-    VoteState.ROUND_NOT_OPEN: "round {} is not open yet",
-    VoteState.ALREADY_VOTED: "this peer has voted with a different vector in round {}",
-    VoteState.UNKNOWN: (
-        "this peer has a vote in round {}, but the holders that it reaches cannot tell whether "
-        "this vector is counted"
-    ),
-}
 
 _Result = TypeVar("_Result")
 
@@ -96,22 +81,13 @@ class Routes:
         status = self._driver.get_status()
         lost_label_rounds, lost_tally_rounds = self._requests.list_lost_rounds()
         return build_json_response(
-            PeerStatus(
-                **msgspec.structs.asdict(status),
-                intermittent=self._driver.directory.config.member.is_intermittent,
+            build_peer_status(
+                status,
+                self._driver.directory,
                 key_sequence=self._peer.keyring.sequence,
-                remedy=REMEDIES.get(status.cause, ""),
-                probe_count=self._settings.probe_count,
-                class_count=self._settings.class_count,
-                averaged_probe_count=self._settings.averaged_probe_count,
-                minimum_label_votes=self._settings.minimum_label_votes,
-                target_timeout_seconds=self._settings.target_timeout_seconds,
-                task_digest=self._settings.task_digest,
-                genesis_digest=self._driver.directory.genesis_digest.hex(),
                 storage_error=self._driver.storage_error,
                 lost_label_rounds=lost_label_rounds,
                 lost_tally_rounds=lost_tally_rounds,
-                has_accuracy_probes=bool(self._settings.has_accuracy_probes),
                 accuracy=self._requests.read_accuracy(),
             )
         )
@@ -119,9 +95,7 @@ class Routes:
     async def put_vote(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         timeout_seconds = parse_timeout(request, DEFAULT_VOTE_TIMEOUT_SECONDS)
-        body = await request.read_body()
-        self._check_task(request.query.get("task_digest"))
-        vote = self._parse_vote(body)
+        vote = await read_vote(request, self._settings)
         pending: VoteResult | None = None
         was_decided = round_number <= self._peer.last_decided_round
 
@@ -147,13 +121,8 @@ class Routes:
             if pending is not None and (self._driver.is_ready or not was_decided):
                 return build_json_response(Pending("pending"), 202)
             raise self._build_catching_up_error()
-        if result.state is not VoteState.ACKNOWLEDGED:
-            message = _VOTE_CONFLICTS[result.state].format(round_number)
-            raise ApiError(409, result.state.value, message)
         index = self._driver.directory.config.member.index
-        return build_json_response(
-            Acknowledgement(round_number, result.attempt, index, vote.digest.hex())
-        )
+        return build_vote_response(result, round_number, index, vote)
 
     async def get_record(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
@@ -325,20 +294,6 @@ class Routes:
         # Where none is needed, its signature and values are unchecked, so no other peer gets it.
         return permission if self._settings.minimum_label_votes > 1 else None
 
-    def _check_task(self, task_digest: str | None) -> None:
-        if task_digest not in (None, expected := self._settings.task_digest):
-            message = f"the vote is for the task {task_digest!r}; the network has {expected!r}"
-            raise ApiError(422, "wrong_task", message)
-
-    def _parse_vote(self, body: bytes) -> Vote:
-        try:
-            vector = parse_vector(body, self._settings.probe_count, self._settings.class_count)
-        except VectorLengthError as error:
-            raise ApiError(400, "wrong_length", str(error)) from error
-        except ClassRangeError as error:
-            raise ApiError(422, "class_out_of_range", str(error)) from error
-        return Vote(vector, hashlib.sha256(body).digest())
-
     async def _wait_until_final(self, round_number: int, timeout_seconds: float) -> bool:
         """Return whether the round became final in time. Raise if the peer is catching up."""
         driver = self._driver
@@ -396,6 +351,24 @@ class Routes:
     def _build_catching_up_error(self) -> ApiError:
         explanation = explain_status(self._driver.get_status())
         return ApiError(503, "catching_up", f"the peer is catching up: {explanation}")
+
+
+def build_peer_status(status: Status, directory: PeerDirectory, **fields: Any) -> PeerStatus:
+    settings = directory.genesis.settings
+    return PeerStatus(
+        **msgspec.structs.asdict(status),
+        intermittent=directory.config.member.is_intermittent,
+        remedy=REMEDIES.get(status.cause, ""),
+        probe_count=settings.probe_count,
+        class_count=settings.class_count,
+        averaged_probe_count=settings.averaged_probe_count,
+        minimum_label_votes=settings.minimum_label_votes,
+        target_timeout_seconds=settings.target_timeout_seconds,
+        task_digest=settings.task_digest,
+        genesis_digest=directory.genesis_digest.hex(),
+        has_accuracy_probes=bool(settings.has_accuracy_probes),
+        **fields,
+    )
 
 
 def _verify_changes(keyring: Keyring, request: MembershipRequest) -> None:

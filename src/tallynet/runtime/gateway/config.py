@@ -13,7 +13,7 @@ TLS_KEY_NAME = "gateway.key"
 
 
 class GatewayConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    port: Annotated[int, Meta(ge=1, le=65_535)]
+    port: Annotated[int, Meta(ge=1, le=65_535)] | None = None  # None: that of the peer
     # A carrier puts thousands of phones behind one address, and a proxy all of them.
     requests_per_address_second: Annotated[int, Meta(ge=1, le=1_000_000)] = 100
 

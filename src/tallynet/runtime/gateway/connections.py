@@ -63,11 +63,23 @@ class HttpsServer(web.Server):
     async def accept_connections(self, listeners: Sequence[socket.socket]) -> None:
         """Run until cancelled, and then close every connection."""
         try:
-            await asyncio.gather(*map(self._accept_from_listener, listeners))
+            await asyncio.gather(
+                asyncio.Event().wait(), *map(self._accept_from_listener, listeners)
+            )
         finally:
             for task in self._tasks:
                 task.cancel()
             await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def accept_connection(self, connection: socket.socket) -> None:
+        group = None
+        with contextlib.suppress(OSError):  # it has been reset
+            group = get_address_group(connection.getpeername()[0])
+        if group is None or not self._reserve_connection(group):
+            connection.close()
+            return
+        self._tasks.add(task := asyncio.create_task(self._serve_connection(connection, group)))
+        task.add_done_callback(self._tasks.discard)
 
     def is_reusable(self, request: web.BaseRequest) -> bool:
         """Return whether the connection of `request` has the time for another one."""
@@ -82,15 +94,11 @@ class HttpsServer(web.Server):
     async def _accept_from_listener(self, listener: socket.socket) -> None:
         while True:
             try:
-                connection, address = await asyncio.get_running_loop().sock_accept(listener)
+                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
             except OSError:  # such as a reset, or too many open files
                 await asyncio.sleep(ACCEPT_RETRY_SECONDS)
-                continue
-            if not self._reserve_connection(group := get_address_group(address[0])):
-                connection.close()
-                continue
-            self._tasks.add(task := asyncio.create_task(self._serve_connection(connection, group)))
-            task.add_done_callback(self._tasks.discard)
+            else:
+                self.accept_connection(connection)
 
     def _reserve_connection(self, group: str) -> bool:
         is_full = len(self._tasks) >= MAX_CONNECTION_COUNT

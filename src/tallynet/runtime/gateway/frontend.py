@@ -56,6 +56,9 @@ class Frontend:
     async def serve_until_cancelled(self, listeners: Sequence[socket.socket]) -> None:
         await self._server.accept_connections(listeners)
 
+    def accept_connection(self, connection: socket.socket) -> None:
+        self._server.accept_connection(connection)
+
     async def _handle_request(self, request: web.BaseRequest) -> web.Response:
         route, start_time = f"{request.method} {request.path}", time.monotonic()
         try:

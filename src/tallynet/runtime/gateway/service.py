@@ -9,8 +9,7 @@ import contextlib
 import socket
 import ssl
 import threading
-from collections.abc import AsyncIterator, Callable, Mapping
-from functools import partial
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +18,7 @@ from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
 from tallynet.runtime.driver import Driver
 from tallynet.runtime.event_loop import EventLoop
 from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, TLS_KEY_NAME, GatewayConfig
-from tallynet.runtime.gateway.frontend import Frontend, create_duration_histogram
+from tallynet.runtime.gateway.reads import PhoneReads
 from tallynet.runtime.hosts import get_family, is_local_address, resolve_host
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.voter_protocol.bodies import MAX_ENVELOPE_BYTES
@@ -63,46 +62,87 @@ class PeerQueue:
         return await future
 
 
-@contextlib.asynccontextmanager
-async def serve_gateway(driver: Driver, config: GatewayConfig) -> AsyncIterator[None]:
-    directory, settings = driver.directory, driver.directory.genesis.settings
-    task = Task(settings.probe_count, settings.class_count, settings.task_digest)
-    driver.gateway_durations = create_duration_histogram()
-    create_frontend = partial(
-        Frontend,
-        PeerQueue(driver.submit_phone_request).submit_request,
-        load_tls_context(directory.path),
-        config.requests_per_address_second,
-        compute_max_payload_size(task) + MAX_ENVELOPE_BYTES,
-        driver.gateway_durations,
-    )
-    peer_loop = asyncio.get_running_loop()
-    with contextlib.ExitStack() as resources:
-        address = directory.listen_options.gateway_address
-        host, port = address or (directory.config.member.host, config.port)
-        listeners = _open_listeners(host, port, resources)
-        runner = asyncio.Runner(loop_factory=EventLoop)
-        (loop := runner.get_loop()).set_exception_handler(_log_loop_exception)
+class _FrontendThread(threading.Thread):
+    """It imports aiohttp, whose memory a gateway that no phone visits must not pay for."""
 
-        async def serve_phones() -> None:
-            await create_frontend().serve_until_cancelled(listeners)
+    def __init__(self, driver: Driver, config: GatewayConfig, listeners: list[socket.socket]):
+        super().__init__(name="gateway", daemon=True)
+        self._driver, self._config, self._listeners = driver, config, listeners
+        self._tls_context = load_tls_context(driver.directory.path)
+        self._queue = PeerQueue(driver.submit_phone_request)
+        self._peer_loop = asyncio.get_running_loop()
+        self._connections = asyncio.Queue[socket.socket]()  # from the shared port
 
-        def run_loop() -> None:
-            with runner, contextlib.suppress(asyncio.CancelledError):
-                try:
-                    loop.run_until_complete(main_task)
-                except Exception as error:
-                    peer_loop.call_soon_threadsafe(driver.stop, error)
+    def start(self) -> None:
+        self._runner = asyncio.Runner(loop_factory=EventLoop)
+        self._loop = self._runner.get_loop()
+        self._loop.set_exception_handler(_log_loop_exception)
+        self._task = self._loop.create_task(self._serve_phones())
+        super().start()
 
-        main_task = loop.create_task(serve_phones())
-        (thread := threading.Thread(target=run_loop, name="gateway", daemon=True)).start()
-        log_info("gateway_started", port=port)
+    def accept_connection(self, connection: socket.socket) -> None:
+        if self.ident is None:
+            self.start()
         try:
-            yield
-        finally:
-            with contextlib.suppress(RuntimeError):  # the loop has failed, and is closed
-                loop.call_soon_threadsafe(main_task.cancel)
-            thread.join()
+            self._loop.call_soon_threadsafe(self._connections.put_nowait, connection)
+        except RuntimeError:  # the loop has failed, and is closed
+            connection.close()
+
+    def stop_frontend(self) -> None:
+        if self.ident is not None:
+            with contextlib.suppress(RuntimeError):
+                self._loop.call_soon_threadsafe(self._task.cancel)
+            self.join()
+        while not self._connections.empty():
+            self._connections.get_nowait().close()
+
+    def run(self) -> None:
+        with self._runner, contextlib.suppress(asyncio.CancelledError):
+            try:
+                self._loop.run_until_complete(self._task)
+            except Exception as error:
+                self._peer_loop.call_soon_threadsafe(self._driver.stop, error)
+
+    async def _serve_phones(self) -> None:
+        from tallynet.runtime.gateway.frontend import Frontend, create_duration_histogram
+
+        settings = self._driver.directory.genesis.settings
+        task = Task(settings.probe_count, settings.class_count, settings.task_digest)
+        self._driver.gateway_durations = durations = create_duration_histogram()
+        frontend = Frontend(
+            self._queue.submit_request,
+            self._tls_context,
+            self._config.requests_per_address_second,
+            compute_max_payload_size(task) + MAX_ENVELOPE_BYTES,
+            durations,
+        )
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(frontend.serve_until_cancelled(self._listeners))
+            while True:
+                frontend.accept_connection(await self._connections.get())
+
+
+@contextlib.contextmanager
+def serve_gateway(driver: Driver, config: GatewayConfig) -> Iterator[None]:
+    directory, gateway = driver.directory, driver.peer.gateway
+    assert gateway is not None
+    with contextlib.ExitStack() as resources:
+        listeners, address = [], directory.listen_options.gateway_address
+        if address is not None:
+            listeners = _open_listeners(*address, resources)
+        elif config.port is not None:
+            listeners = _open_listeners(directory.config.member.host, config.port, resources)
+        reads = PhoneReads(driver)
+        gateway.routes.handle_read = reads.handle_read
+        resources.callback(reads.cancel_reads)
+        thread = _FrontendThread(driver, config, listeners)
+        resources.callback(thread.stop_frontend)
+        if driver.shared_port is not None:
+            driver.shared_port.accept_phone = thread.accept_connection
+        if listeners or driver.peer.keyring.has_phones:
+            thread.start()
+            log_info("gateway_started", port=config.port or directory.config.member.port)
+        yield
 
 
 def load_tls_context(peer_directory: Path) -> ssl.SSLContext:

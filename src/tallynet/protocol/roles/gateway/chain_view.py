@@ -17,19 +17,23 @@ from tallynet.voter_protocol.statements import (
     Confirmation,
     DecidedResult,
     FinalResult,
+    Freshness,
     Participation,
+    Presence,
+    Read,
     Receipt,
     Result,
     ServerList,
     Statement,
     Task,
     Vote,
+    pad_vote_id,
 )
 
 CACHED_ROUND_COUNT = 16
 MAX_STATEMENT_BYTES = 4_096  # a confirmation is forwarded to every signer, unknown fields included
 
-_Request = TypeVar("_Request", Vote, Confirmation)
+_Request = TypeVar("_Request", Vote, Confirmation, Presence, Read)
 
 
 class ChainView:
@@ -64,13 +68,13 @@ class ChainView:
             raise RefusalError("revoked", f"the operator has removed voter {voter}")
 
     def verify_request(self, signed: Signed, statement_type: type[_Request]) -> _Request:
-        """Raise `RefusalError` or `FormatError` unless a registered phone has signed it."""
+        """Raise `RefusalError` or `FormatError` unless a phone, even an expired one, has signed."""
         if len(signed.statement) > MAX_STATEMENT_BYTES:
             raise RefusalError("too_large", f"the statement exceeds {MAX_STATEMENT_BYTES} bytes")
         statement = statement_type.decode_record(signed.statement)
         self.check_network(statement)
         self.check_not_revoked(voter := statement.voter)
-        member = self._history.epoch.registry.members.get(voter)
+        member = self._history.epoch.registry.find_member(voter)
         if member is None or not (member.signing_key and member.is_intermittent):
             raise RefusalError("not_registered", f"voter {voter} is no registered phone")
         if not signed.is_signed_by(voter, member.signing_key):
@@ -88,9 +92,17 @@ class ChainView:
             return None
         return self._get_result(round_number, is_final, self.server_list.sequence)
 
+    def find_freshness(self, round_number: int, voter: int, nonce: bytes) -> Freshness | None:
+        """Return None if the round, which may be any, can be final on some server."""
+        if round_number <= self._history.last_final_round - (not self._finality.may_be_final):
+            return None
+        network_id, sequence = self.server_list.network_id, self.server_list.sequence
+        is_decided = round_number <= self._history.last_final_round
+        return Freshness(network_id, sequence, round_number, voter, nonce, is_decided)
+
     def build_receipt(self, round_number: int, attempt: int, voter: int, vote_id: bytes) -> Receipt:
         network_id, sequence = self.server_list.network_id, self.server_list.sequence
-        return Receipt(network_id, sequence, round_number, attempt, voter, vote_id)
+        return Receipt(network_id, sequence, round_number, attempt, voter, pad_vote_id(vote_id))
 
     def fetch_receipt(self, round_number: int, voter: int) -> Receipt | None:
         """Return that of a listed voter, once its vote id is here. The round may be any."""

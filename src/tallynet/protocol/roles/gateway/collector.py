@@ -20,6 +20,7 @@ from tallynet.voter_protocol.keys import verify_signature
 from tallynet.voter_protocol.statements import (
     DecidedResult,
     FinalResult,
+    Freshness,
     Participation,
     Receipt,
     ServerStatement,
@@ -29,7 +30,7 @@ from tallynet.voter_protocol.statements import (
 CERTIFICATE_TIMEOUT_SECONDS = 10.0
 # Later requests are refused at once, so those that wait keep their latency under overload.
 MAX_WAITING_COUNT = 1_024
-_STATEMENT_TYPES = (Receipt, Participation, DecidedResult, FinalResult)
+_STATEMENT_TYPES = (Receipt, Participation, Freshness, DecidedResult, FinalResult)
 
 
 class Subject(NamedTuple):

@@ -17,11 +17,13 @@ from tallynet.protocol.messages.gateway import (
 )
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.gateway.activity import PhoneActivity
 from tallynet.protocol.roles.gateway.answers import Answer
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector
 from tallynet.protocol.roles.gateway.evidence import Evidence
 from tallynet.protocol.roles.gateway.phone_votes import PhoneVotes
+from tallynet.protocol.roles.gateway.presence import PhonePresence
 from tallynet.protocol.roles.gateway.results import Results
 from tallynet.protocol.roles.gateway.routes import Routes
 from tallynet.protocol.roles.gateway.signer import Signer
@@ -63,11 +65,14 @@ class Gateway:
         self._collector = collector = CertificateCollector(environment, detector, history, view)
         results = Results(environment, disk, labels, view, collector, list_lost_rounds)
         votes = PhoneVotes(environment, detector, history, labels, view, collector)
+        self._presence = presence = PhonePresence(environment, detector, history, view, is_ready)
+        self._activity = activity = PhoneActivity(environment, detector, disk, history, finality)
+        self._history = history
         self.signer = Signer(
-            environment, disk, history, freshness, finality, view, evidence, key, is_ready
+            environment, disk, history, freshness, finality, view, evidence, activity, key, is_ready
         )
         self._clock = clock
-        self._routes = Routes(
+        self.routes = Routes(
             environment,
             disk,
             history,
@@ -77,6 +82,7 @@ class Gateway:
             collector,
             results,
             votes,
+            presence,
             explain_outage,
         )
         self.handlers: dict[type, Callable[[int, Any], None]] = {
@@ -96,8 +102,11 @@ class Gateway:
     ) -> None:
         """See `Routes.handle_request`. The driver then collects the effects, as after any event."""
         self._clock.advance_time(now)
-        self._routes.handle_request(route, query, body, send_answer)
+        self.routes.handle_request(route, query, body, send_answer)
 
     def check_timeouts(self) -> None:
         self.signer.check_timeouts()
         self._collector.check_timeouts()
+        self._presence.check_timeouts()
+        if self._history.keyring.has_phones and not self.signer.explain_refusal():
+            self._activity.check_timeouts()

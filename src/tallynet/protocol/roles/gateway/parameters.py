@@ -21,6 +21,7 @@ class Parameters(Struct, frozen=True):
     backlog: _Positive = INDEX.maximum
     payload: str = ""
     offset: _Index = 0
+    attempt: _Index = 0
 
 
 def parse_parameters(query: Mapping[str, str]) -> Parameters:

@@ -53,6 +53,7 @@ class PhoneVotes:
     ) -> None:
         self._outbox = environment.outbox
         self._index = environment.identity.index
+        self._incumbents = environment.incumbents
         self._detector = detector
         self._history = history
         self._labels = labels
@@ -110,6 +111,9 @@ class PhoneVotes:
         if is_indexed and self._view.is_listed(round_number, voter):
             pending.ask_signers()
         elif round_number < epoch.round_number:
+            request = SignatureRequest(epoch.height, late_voters=(voter,))
+            for signer in self._history.keyring.listed_servers:
+                self._outbox.send_message(signer, request)
             message = f"round {round_number} is decided, and has no receipt for voter {voter}"
             self._collector.finish_collection(subject, RefusalError("round_closed", message))
         elif pending.encoded is not None and (cell := epoch.layout.get_cell(voter)) is not None:
@@ -124,7 +128,8 @@ class PhoneVotes:
             pending.statement,
             self._detector.select_peer,
         )
-        leader = select_peer(cell.list_connected_leaders(epoch.height, self._detector.suspected))
+        leaders = cell.list_connected_leaders(epoch.height, self._detector.suspected)
+        leader = select_peer(self._incumbents.order_candidates(epoch.height, cell.index, leaders))
         delegate: int | None = self._index
         if self._index not in cell.rule.members:
             delegate = select_peer(filter(epoch.is_server, cell.iterate_holders(vote.voter)))

@@ -1,8 +1,9 @@
-"""The four routes of the voter protocol: a request's bytes in, an answer's bytes out."""
+"""The routes of the voter protocol: a request's bytes in, an answer's bytes out."""
 
+import hashlib
 from collections.abc import Callable, Mapping
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subj
 from tallynet.protocol.roles.gateway.evidence import Evidence
 from tallynet.protocol.roles.gateway.parameters import Parameters, parse_parameters
 from tallynet.protocol.roles.gateway.phone_votes import PhoneVotes
+from tallynet.protocol.roles.gateway.presence import PhonePresence
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.protocol.roles.gateway.results import Results
 from tallynet.protocol.roles.gateway.uploads import PartialUploads
@@ -26,6 +28,7 @@ from tallynet.tally.vector import Vector, compute_vector_digest
 from tallynet.voter_protocol.bodies import (
     MAX_LIST_COUNT,
     Body,
+    Response,
     Transfer,
     decode_body,
     encode_body,
@@ -34,10 +37,25 @@ from tallynet.voter_protocol.bodies import (
 from tallynet.voter_protocol.certificates import Signed, VerificationError
 from tallynet.voter_protocol.codec import compute_max_payload_size
 from tallynet.voter_protocol.fields import FormatError
-from tallynet.voter_protocol.statements import Confirmation, Participation, Ticket, Vote
+from tallynet.voter_protocol.statements import (
+    NO_DIGEST,
+    Confirmation,
+    Freshness,
+    Participation,
+    Presence,
+    Read,
+    Ticket,
+    Vote,
+)
 
 # A visit has a few signed requests, or one for each part of its vote.
 PHONE_REQUESTS_PER_SECOND, PHONE_REQUEST_BURST = 1, 32
+# Those of a running phone follow the rounds and its application, and cost no signature.
+READS_PER_SECOND, READ_BURST = 20, 100
+
+_Statement = TypeVar("_Statement", Vote, Confirmation, Presence, Read)
+# It gets a verified `Read`, and calls the second argument once.
+ReadHandler = Callable[[Read, Callable[[Response, bytes], None]], None]
 
 
 class _Request(NamedTuple):
@@ -58,6 +76,7 @@ class Routes:
         collector: CertificateCollector,
         results: Results,
         votes: PhoneVotes,
+        presence: PhonePresence,
         explain_outage: Callable[[], str],
     ) -> None:
         """`explain_outage` returns why this server cannot serve the open round, or ""."""
@@ -71,7 +90,10 @@ class Routes:
         self._collector = collector
         self._results = results
         self._votes = votes
+        self._presence = presence
         self._explain_outage = explain_outage
+        self.handle_read: ReadHandler | None = None  # the driver sets it
+        self._read_limiter = RateLimiter("reads of a phone", READS_PER_SECOND, READ_BURST)
         self._uploads = PartialUploads()
         self._phone_limiter = RateLimiter(
             "requests of a phone", PHONE_REQUESTS_PER_SECOND, PHONE_REQUEST_BURST
@@ -107,16 +129,30 @@ class Routes:
         if not signed.is_signed_by(ticket.voter, ticket.public_key):
             raise RefusalError("invalid_signature", "the key of the ticket has not signed it")
         self._check_availability()
-        registered = self._history.epoch.registry.members.get(ticket.voter)
-        if registered is not None and registered.signing_key == ticket.public_key:
-            self._send_body(request, 200)
-            return
         self._view.check_not_revoked(ticket.voter)
-        if registered is not None:
-            raise RefusalError("invalid_ticket", f"voter {ticket.voter} has another key")
-        if not self._membership.submit_phone(self._verify_ticket(ticket)):
+        registry, is_accepted = self._history.epoch.registry, True
+        if (member := registry.find_member(ticket.voter)) is None:
+            if (member := self._verify_ticket(ticket)).signing_key:  # see `submit_signing_key`
+                is_accepted = self._membership.submit_phone(member)
+        elif member.signing_key == ticket.public_key:
+            if ticket.voter in registry.members:
+                self._send_body(request, 200)
+                return
+            is_accepted = self._membership.submit_registration(ticket.voter)
+        elif member.signing_key or not member.is_intermittent:
+            raise RefusalError("other_key", f"voter {ticket.voter} has another key")
+        if not is_accepted:
             raise RefusalError("overloaded", "too many phones wait for a decision", 60)
         self._send_body(request, 202)
+
+    def _verify_request(self, signed: Signed, statement_type: type[_Statement]) -> _Statement:
+        """An expired phone is registered again. Until then, it can confirm and read."""
+        statement = self._view.verify_request(signed, statement_type)
+        if statement.voter not in self._history.epoch.registry.members:
+            self._membership.submit_registration(statement.voter)
+            if statement_type in (Vote, Presence):
+                raise RefusalError("not_registered", f"voter {statement.voter} has expired")
+        return statement
 
     def _verify_ticket(self, ticket: Ticket) -> Member:
         try:
@@ -125,7 +161,7 @@ class Routes:
             raise RefusalError(
                 "invalid_ticket", f"its authorization is invalid: {error}"
             ) from error
-        actual = (member.index, member.signing_key, member.is_intermittent)
+        actual = (member.index, member.signing_key or ticket.public_key, member.is_intermittent)
         if actual != (ticket.voter, ticket.public_key, True):
             raise RefusalError("invalid_ticket", "its authorization is for another phone")
         if not self._history.keyring.is_authorized(member):
@@ -163,7 +199,7 @@ class Routes:
         signed = require_section(request.body.signed, "signed")
         self._collector.check_capacity()
         self._check_availability()
-        confirmation = self._view.verify_request(signed, Confirmation)
+        confirmation = self._verify_request(signed, Confirmation)
         round_number, voter = confirmation.round_number, confirmation.voter
         self._phone_limiter.take_token(voter, self._clock.now)
         if request.body.evidence is not None:
@@ -190,7 +226,7 @@ class Routes:
         part = require_section(request.body.payload, "payload")
         self._collector.check_capacity()
         self._check_availability()
-        vote, status = self._view.verify_request(signed, Vote), self._view.get_status()
+        vote, status = self._verify_request(signed, Vote), self._view.get_status()
         self._phone_limiter.take_token(vote.voter, self._clock.now)
         if vote.round_number > status.last_final_round + 1:
             message = f"the last final round on this server is {status.last_final_round}"
@@ -217,6 +253,65 @@ class Routes:
         if compute_vector_digest(vector) != vote.vote_digest:
             raise FormatError("the vector of the payload does not have the vote_digest")
         return vector
+
+    def _handle_presence(self, request: _Request) -> None:
+        def send_status() -> None:
+            self._send_body(request, 200, status=self._view.get_status())
+
+        signed, parameters = require_section(request.body.signed, "signed"), request.parameters
+        self._check_availability()
+        presence, status = self._verify_request(signed, Presence), self._view.get_status()
+        self._read_limiter.take_token(presence.voter, self._clock.now)
+        seen = (parameters.after, parameters.after + parameters.decided, parameters.attempt)
+        is_held = (
+            seen == (status.last_final_round, status.last_decided_round, status.attempt)
+            and parameters.list_sequence == self._view.server_list.sequence
+            and presence.nonce == NO_DIGEST
+        )
+        self._presence.add_phone(presence, send_status if is_held else None)
+        if presence.nonce != NO_DIGEST:
+            self._prove_freshness(request, presence)
+        elif not is_held:
+            send_status()
+
+    def _prove_freshness(self, request: _Request, presence: Presence) -> None:
+        """The answer has no certificate if the round becomes final meanwhile."""
+
+        def send_requests() -> None:
+            if self._view.get_status().last_final_round < subject.round_number:
+                ask_signers()
+            else:
+                self._collector.finish_collection(subject, round_ended)
+
+        def send_outcome(outcome: Signed | RefusalError) -> None:
+            if outcome is round_ended:
+                self._send_body(request, 200, status=self._view.get_status())
+            else:
+                self._send_certificate(request, outcome, status=self._view.get_status())
+
+        self._collector.check_capacity()
+        self._phone_limiter.take_token(presence.voter, self._clock.now)
+        subject = Subject(Freshness, self._view.get_status().last_final_round + 1, presence.voter)
+        entry = (subject.round_number, presence.voter, presence.nonce)
+        ask_signers = self._collector.create_sender(partial(SignatureRequest, freshness=(entry,)))
+        round_ended = RefusalError("unavailable", f"round {subject.round_number} has become final")
+        self._collector.collect_certificate(subject, send_requests, send_outcome)
+
+    def _handle_read(self, request: _Request) -> None:
+        """A phone that has only a ticket may be any install, and gets no list of the members."""
+
+        def send_response(response: Response, content: bytes) -> None:
+            self._send_body(request, 200, response=response, payload=content)
+
+        read = self._verify_request(require_section(request.body.signed, "signed"), Read)
+        self._read_limiter.take_token(read.voter, self._clock.now)
+        member = self._history.epoch.registry.find_member(read.voter)
+        assert member is not None
+        if member.public_key == hashlib.sha256(member.signing_key).digest():
+            raise RefusalError("not_permitted", f"voter {read.voter} has no peer directory")
+        if self.handle_read is None:
+            raise RefusalError("unknown_route", "this server has no HTTP API")
+        self.handle_read(read, send_response)
 
     def _check_availability(self) -> None:
         if reason := self._explain_outage():
@@ -247,4 +342,6 @@ ROUTES = {
     "GET /v1/state": Routes._handle_state,
     "PUT /v1/confirmation": Routes._handle_confirmation,
     "PUT /v1/vote": Routes._handle_vote,
+    "PUT /v1/presence": Routes._handle_presence,
+    "PUT /v1/read": Routes._handle_read,
 }

@@ -16,6 +16,7 @@ from tallynet.protocol.records.confirmations import ConfirmationState
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.gateway.activity import PhoneActivity
 from tallynet.protocol.roles.gateway.answers import RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.evidence import Evidence
@@ -38,6 +39,7 @@ class Signer:
         finality: Finality,
         view: ChainView,
         evidence: Evidence,
+        activity: PhoneActivity,
         key: SigningKey,
         is_ready: Callable[[], bool],
     ) -> None:
@@ -50,6 +52,7 @@ class Signer:
         self._finality = finality
         self._view = view
         self._evidence = evidence
+        self._activity = activity
         self._key = key
         self._is_ready = is_ready
         self._confirmations: list[tuple[int, Confirmation]] = []  # unmerged, with their gateways
@@ -79,7 +82,7 @@ class Signer:
         receipts = (
             self._view.build_receipt(position.round_number, position.attempt, voter, vote_id)
             for voter, vote_id in message.admissions.items()
-            if len(vote_id) == len(NO_VOTE_ID)
+            if len(vote_id) <= len(NO_VOTE_ID)
         )
         self._sign_after_sync(message.gateway, receipts)
 
@@ -89,7 +92,10 @@ class Signer:
         view = self._view
         statements: list[ServerStatement | None] = [view.find_result(*r) for r in request.results]
         statements += (view.fetch_receipt(*item) for item in request.receipts)
+        statements += (view.find_freshness(*item) for item in request.freshness)
         self._sign_after_sync(sender, statements)
+        if request.late_voters:
+            self._activity.record_phones(self._history.last_final_round, request.late_voters)
         for encoded in request.confirmations:
             # The sender can be at a height with another registry.
             with contextlib.suppress(FormatError, RefusalError):
@@ -117,6 +123,9 @@ class Signer:
         last_final_round = self._finality.last_final_round
         if voters := [item.voter for _, item in batch if item.round_number > last_final_round]:
             self._finality.merge_state(ConfirmationState(PeerSet.from_indices(voters)))
+        self._activity.record_phones(last_final_round + 1, voters)
+        late_voters = [item.voter for _, item in batch if item.round_number <= last_final_round]
+        self._activity.record_phones(last_final_round, late_voters)
         answers: defaultdict[int, list[ServerStatement | None]] = defaultdict(list)  # by gateway
         for gateway, item in batch:
             answers[gateway].append(self._view.fetch_participation(item.round_number, item.voter))

@@ -7,7 +7,7 @@ phone asks for its own, so all ids of that closed set are kept: 20 bytes for eac
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.services.tallying.height_states import HeightStates
-from tallynet.voter_protocol.statements import NO_VOTE_ID, VOTE_ID_BYTES
+from tallynet.voter_protocol.statements import NO_VOTE_ID, VOTE_ID_BYTES, pad_vote_id
 
 INDEXED_ROUND_COUNT = 3  # of decided rounds; the open one is indexed too
 
@@ -39,8 +39,7 @@ class VoteIdIndex:
                 return None
             ids += bytes(max(0, _locate_id(max([voter, *admissions])).stop - len(ids)))
             for index, vote_id in admissions.items():
-                if len(vote_id) == VOTE_ID_BYTES:  # formats 1 to 6 have shorter ones
-                    ids[_locate_id(index)] = vote_id
+                ids[_locate_id(index)] = pad_vote_id(vote_id)
         return bytes(ids[position])
 
     def _get_ids(self, round_number: int, attempt: int) -> bytearray:

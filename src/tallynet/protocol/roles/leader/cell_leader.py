@@ -107,7 +107,7 @@ class CellLeader:
         self._predecessors = PredecessorWatch(environment, detector)
         self._election = election
         self._closing = ClosingPolicy(environment, self._tracker, self._presence)
-        self._progress = ProgressAnnouncer(environment, detector, cell)
+        self._progress = ProgressAnnouncer(environment, detector, self._presence.acceptors)
         self._reports = ReportSender(
             environment, detector, router, len(self._presence.acceptors), has_proposal
         )
@@ -247,7 +247,7 @@ class CellLeader:
         if was_leading != self.is_leading and not self._is_first_candidate:
             if self.is_leading:
                 self._takeover_time = self._clock.now
-                self._detector.ping_peers(self._cell.voters)  # a failure is rarely the only one
+                self._detector.ping_peers(self._presence.acceptors)  # rarely only one has failed
             self._presence.share_view(PeerSet.from_indices(self._log.read_accepted_admissions()))
         if not self.is_leading:
             self._log.stop_leading()
@@ -349,7 +349,8 @@ class CellLeader:
         )
 
     def _find_unannounced_voters(self) -> PeerSet:
-        return self._unlisted - self._get_admitted_voters() - self._tracker.announced_voters
+        peers = self._presence.acceptors & self._unlisted  # no phone announces its own vote
+        return peers - self._get_admitted_voters() - self._tracker.announced_voters
 
     def _take_role(self, sender: int) -> None:
         if self._index not in self._presence.acceptors:
@@ -404,8 +405,9 @@ class CellLeader:
             self._store.add_closed_set(self._cell.index, self._log.committed.admissions)
         self._send_report()
         for voter, vote_id in self._phones.report_admissions(added).items():
-            self._send_admission(voter, vote_id)
-            self._progress.send_progress(voter)
+            if voter in self._presence.acceptors:  # a phone's gateway may have asked another leader
+                self._send_admission(voter, vote_id)
+                self._progress.send_progress(voter)
 
     def _send_admission(self, voter: int, vote_id: VoteId | None) -> None:
         admission = Admission(self._epoch.height, vote_id, self._election.is_backup)

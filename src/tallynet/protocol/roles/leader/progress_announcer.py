@@ -2,19 +2,21 @@
 
 import math
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.dispersal import CellView
-from tallynet.protocol.placement.layout import Cell
 
 
 class ProgressAnnouncer:
-    def __init__(self, environment: Environment, detector: FailureDetector, cell: Cell) -> None:
+    def __init__(
+        self, environment: Environment, detector: FailureDetector, voters: PeerSet
+    ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._detector = detector
-        self._cell = cell
+        self._voters = voters  # without the phones
         self.view: CellView | None = None  # with the latest status
         self._announced_view: CellView | None = None
         self._announce_time = -math.inf  # the earliest for the next announcement
@@ -31,5 +33,5 @@ class ProgressAnnouncer:
             delay += self._detector.delays.own_overload_seconds
             self._announce_time = now + delay - timing.ping_interval_seconds
             self._announced_view = self.view
-            for voter in self._cell.voters - self._detector.suspected:
+            for voter in self._voters - self._detector.suspected:
                 self.send_progress(voter)

@@ -53,7 +53,7 @@ class VoterPresence:
         self._dial_deadline = math.inf  # by which every running outbound-only voter has dialled
         self._set_connected_leaders(NO_PEERS)
         self._absence_times: dict[int, float] = {}  # when a voter was last reported unreachable
-        # The absence of an intermittent voter is usual, so it is neither reported nor shared.
+        # A phone is not watched. Its gateway tells the proposer whether it is running.
         self.acceptors = cell.voters & epoch.registry.acceptors
         self._unlisted = cell.voters & epoch.layout.absent  # by the last decision
         self._shared = self._unlisted
@@ -80,7 +80,7 @@ class VoterPresence:
         if is_stalled:
             watched = self.acceptors
         spare_percent = 100 - self._settings.quorum_percent
-        if is_stalled or 100 * len(missing) <= spare_percent * len(cell.voters):
+        if is_stalled or 100 * len(missing) <= spare_percent * len(self.acceptors):
             watched |= missing - detector.suspected
         for voter in watched:
             detector.watch_peer(voter, voting_time)
@@ -93,10 +93,10 @@ class VoterPresence:
 
     def request_leases(self, missing: PeerSet, pending: list[int], voting_time: float) -> None:
         """In a long round, the seconds that they save are not worth the phones' traffic."""
-        voted_percent = 100 - 100 * len(missing) / len(self._cell.voters)
+        voted_percent = 100 - 100 * len(missing) / max(1, len(self.acceptors))
         is_young = not self._timing.is_long_wait(self._clock.now - voting_time)
         if is_young and voted_percent >= LEASE_QUORUM_SHARE * self._settings.quorum_percent:
-            self._leases.request_leases(missing | PeerSet.from_indices(pending))
+            self._leases.request_leases(missing | (PeerSet.from_indices(pending) & self.acceptors))
 
     def share_view(self, admitted: PeerSet) -> None:
         cell, epoch, detector = self._cell, self._epoch, self._detector
@@ -106,7 +106,9 @@ class VoterPresence:
         if (lost := absent & cell.rule.members) or self._views:
             delegates = get_delegates(epoch.layout, cell, epoch.height)
             leaders = cell.list_connected_leaders(epoch.height, absent)
-            for voter in cell.voters - cell.rule.members - admitted - absent - detector.suspected:
+            for voter in (
+                self.acceptors - cell.rule.members - admitted - absent - detector.suspected
+            ):
                 peers = [peer for peer in (*leaders, delegates.get(voter, voter)) if peer in lost]
                 self._send_view(voter, PeerSet.from_indices(peers), NO_PEERS)
 
@@ -128,6 +130,7 @@ class VoterPresence:
     def is_vote_expected(self, missing: PeerSet, voting_time: float) -> bool:
         """Return whether one of the voters `missing` may be running and reachable."""
         detector, members = self._detector, self._epoch.registry.members
+        missing = (missing & self.acceptors) - self._epoch.registry.non_voting
         if missing - detector.suspected or (missing - self._unlisted) & detector.missing:
             return True
         # After a partition, more peers follow the first ones. Single peers return all the time.

@@ -8,7 +8,6 @@ from random import Random
 from tallynet.protocol.chain.fetched_decisions import FetchedDecisions
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import MAX_PAGE_BYTES, LabelStore
-from tallynet.protocol.chain.trust import Trust
 from tallynet.protocol.environment.change_verifier import Claim, list_claims
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
@@ -47,7 +46,6 @@ class CatchUp:
         disk: Disk,
         random: Random,
         history: History,
-        trust: Trust,
         labels: LabelStore,
         apply_decisions: Callable[[list[Decision]], None],
     ) -> None:
@@ -58,7 +56,6 @@ class CatchUp:
         self._detector = detector
         self._random = random
         self._history = history
-        self._trust = trust
         self._labels = labels
         self._apply_decisions = apply_decisions
         self._gossip_time = math.inf  # finite while this peer is waiting
@@ -167,7 +164,7 @@ class CatchUp:
         source = self._source
         if source is None or not self._clock.check_deadline(self._request_time):
             return
-        if not (self._trust.is_history_source(source) and self._detector.watch_peer(source)):
+        if not self._detector.watch_peer(source):
             self._source, self._request_time = None, math.inf
         elif self._retries.should_transmit(next_height := self._fetched.next_height, source):
             last_final_round = self._history.last_final_round

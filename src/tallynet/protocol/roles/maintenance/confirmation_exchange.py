@@ -4,11 +4,11 @@ A peer sends its state to its parent whenever that lacks a part of it. The paren
 and returns it, so every server has all confirmations, and none has a role to hand over. A peer that
 is no server sends only its own confirmation, and gets only the count.
 
-A parent can be cut off from the other servers. So an intermittent peer becomes ready only with the
-reply of a server through which it also gets the proof that a quorum has answered. That is usually
-its cell's leader, so it sends its confirmation there without waiting for the proof.
-The state also goes to the backups of the heartbeats. A server that may be cut off asks the
-outbound-only acceptors that it hears, since those can be its only link to the other servers.
+A phone confirms to a quorum of the listed servers, each of which merges that into its own state.
+
+A parent can be cut off from the other servers, so the state also goes to the backups of the
+heartbeats. A server that may be cut off asks the outbound-only acceptors that it hears, since those
+can be its only link to the other servers.
 """
 
 import math
@@ -17,7 +17,6 @@ from dataclasses import dataclass
 from functools import partial
 from random import Random
 
-from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
@@ -77,7 +76,7 @@ class ConfirmationExchange:
     def handle_reply(self, sender: int, reply: ConfirmationReply) -> None:
         self._finality.merge_state(reply.state)
         if self._is_server(sender):
-            self._finality.record_server_count(sender, reply.confirmation_count)
+            self._finality.record_server_count(reply.confirmation_count)
         if (parent := self._parents.get(sender)) is not None:
             parent.state |= reply.state
         self._clock.schedule_check(self._clock.now)
@@ -94,10 +93,6 @@ class ConfirmationExchange:
                     self._send_reply(child)
         for peer in self._list_parents():
             self._update_parent(peer, state)
-        if self._finality.needs_server_count:
-            for server in (self._select_leader(), *self._finality.list_proving_servers()):
-                if server is not None:
-                    self._update_parent(server, state)
         if is_degraded and not state.is_final and self._clock.check_deadline(self._gossip_time):
             self._gossip_time = self._clock.now + self._compute_repeat_delay()
             self._clock.schedule_check(self._gossip_time)
@@ -108,13 +103,6 @@ class ConfirmationExchange:
     def _list_outbound_acceptors(self) -> list[int]:
         peers = self._detector.list_heard_peers()
         return [peer for peer in peers if peer in self._acceptors and not self._is_server(peer)]
-
-    def _select_leader(self) -> int | None:
-        if not (cell := self._layout.get_cell(self._index)):
-            return None
-        return self._detector.select_peer(
-            filter(self._is_server, cell.iterate_leaders(self._height))
-        )
 
     def _update_parent(self, peer: int, state: ConfirmationState) -> None:
         now, session = self._clock.now, self._detector.get_session(peer)
@@ -137,8 +125,6 @@ class ConfirmationExchange:
 
     def _get_reported_state(self) -> ConfirmationState:
         state = self._finality.state
-        if self._index not in self._acceptors:  # no server takes its word for a later phase
-            return ConfirmationState(PeerSet.from_indices([self._index]))
         return state if self._is_server(self._index) else state.restrict_to_peer(self._index)
 
     def _send_request(self, peer: int) -> None:

@@ -291,7 +291,7 @@ class Heartbeats:
         """Such a server may reach no other one, and its polls cannot dial an outbound-only peer."""
         layout, member = self._history.epoch.layout, self._identity.certificate
         omitted = layout.absent & layout.fleet_rule.servers
-        if omitted and not (member.is_dialable or member.is_intermittent):
+        if omitted and not member.is_dialable:
             for peer in self._list_dialled_candidates(served, omitted):
                 if peer in omitted:
                     self._detector.send_ping(peer)
@@ -332,8 +332,7 @@ class Heartbeats:
     def _select_backups(self, served: _ServedNode) -> list[int]:
         views, member = served.backup_views.items(), self._identity.certificate
         backups = [p for p, view in views if view.is_requesting and self._clock.now < view.expiry]
-        is_outbound_acceptor = not (member.is_dialable or member.is_intermittent)
-        if served.is_quorum_denied or (served.needs_backups and is_outbound_acceptor):
+        if served.is_quorum_denied or (served.needs_backups and not member.is_dialable):
             backups += self._select_next_candidates(served)
         return [peer for peer in dict.fromkeys(backups) if peer != served.server]
 
@@ -476,14 +475,11 @@ class Heartbeats:
     def _count_subtree(self, served: _ServedNode) -> int:
         children = self._history.epoch.layout.tree.get_child_nodes(served.node)
         counts = (len(self._select_positions(served, child)) for child in children)
-        return self._is_counted(served) + sum(counts)
-
-    def _is_counted(self, served: _ServedNode) -> bool:
-        return served is self._own and not self._identity.certificate.is_intermittent
+        return (served is self._own) + sum(counts)
 
     def _find_reachable_peers(self, served: _ServedNode) -> PeerSet:
         layout = self._history.epoch.layout
-        peers = PeerSet.from_indices([self._identity.index] if self._is_counted(served) else [])
+        peers = PeerSet.from_indices([self._identity.index] if served is self._own else [])
         for child in layout.tree.get_child_nodes(served.node):
             if positions := self._select_positions(served, child):
                 peers |= Subset.from_subtree(layout, child).unpack_set(positions)

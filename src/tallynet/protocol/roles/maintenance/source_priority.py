@@ -2,8 +2,6 @@
 
 Another peer can have a chain that a recovery has abandoned, and an empty disk conflicts with no
 chain. Every remaining server has taken part in that recovery.
-
-The height of an intermittent peer is only noted, until the operator recovers the network.
 """
 
 from collections.abc import Callable
@@ -11,7 +9,6 @@ from collections.abc import Callable
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.chain.trust import Trust
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.replication.freshness import Freshness
@@ -28,7 +25,6 @@ class SourcePriority:
         environment: Environment,
         detector: FailureDetector,
         history: History,
-        trust: Trust,
         freshness: Freshness,
         contacts: PeerSet,
         report_height: Callable[[int, int, float], None],
@@ -36,45 +32,26 @@ class SourcePriority:
         self._index = environment.identity.index
         self._detector = detector
         self._history = history
-        self._trust = trust
         self._freshness = freshness
         self._contacts = contacts
         self._report_height = report_height
         self._deferred_source = self._deferred_height = 0
-        self._phone_heights: dict[int, int] = {}  # above this peer's, when they were announced
 
     @property
     def deferred_source(self) -> int | None:
-        if self._deferred_height > self._history.height:
-            return self._deferred_source
-        return self.find_later_phone()
-
-    def find_later_phone(self) -> int | None:
-        """Return a reachable intermittent peer that has announced a higher height."""
-        height, suspected = self._history.height, self._detector.suspected
-        phones = (p for p, item in self._phone_heights.items() if item > height)
-        return next((phone for phone in phones if phone not in suspected), None)
+        return self._deferred_source if self._deferred_height > self._history.height else None
 
     def handle_higher_height(self, sender: int, height: int, delay: float) -> None:
-        if not self._trust.is_history_source(sender):
-            self._phone_heights[sender] = height
-        elif not self._should_defer(sender):
+        if not self._should_defer(sender):
             self._report_height(sender, height, delay)
         elif height >= self._deferred_height:
             self._deferred_source, self._deferred_height = sender, height
 
-    def check_timeouts(self, is_fetching: bool) -> None:
-        """A recovery tries each phone in turn, since any of them may have stopped."""
+    def check_timeouts(self) -> None:
         source, height = self._deferred_source, self._deferred_height
         if height > self._history.height:
             self._deferred_height = 0
             self.handle_higher_height(source, height, delay=0)
-        elif (
-            self._trust.is_recovering
-            and not is_fetching
-            and (phone := self.find_later_phone()) is not None
-        ):
-            self.handle_higher_height(phone, self._phone_heights.pop(phone), delay=0)
 
     def _should_defer(self, source: int) -> bool:
         if self._freshness.get_acceptor_status(self._history.height) is not AcceptorStatus.WIPED:

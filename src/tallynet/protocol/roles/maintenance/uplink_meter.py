@@ -97,8 +97,7 @@ class UplinkMeter:
         self._history = history
         # When the next requests are sent. The first ones precede the handshakes of the warm-up.
         self._step_time = self._clock.now
-        is_intermittent = environment.identity.certificate.is_intermittent  # it has no role to lose
-        if is_intermittent or not self._timing.measurement_interval_seconds:
+        if not self._timing.measurement_interval_seconds:
             self._step_time = math.inf
         self._measurement: _Measurement | None = None
         self._measurement_count = 0

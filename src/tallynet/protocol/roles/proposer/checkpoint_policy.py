@@ -109,11 +109,17 @@ class CheckpointPolicy:
         if self._is_recording_due() or self._is_open_sum_due():
             return Mark.CHECKPOINT_FOR_SUM
         delay = self._timing.membership_delay_seconds if supervisor.is_voting else 0
-        if not self._changes or self._clock.now < self._changes.start_time + delay:
+        if not self._changes:
+            return None
+        due_time = self._changes.start_time + delay
+        if self._changes.registrations:  # these phones are waiting to vote
+            due_time = min(due_time, self._start_time + self._timing.checkpoint_delay_seconds)
+        if self._clock.now < due_time:
             return None
         joins, _, plan = self._changes.select_changes(fleet)
         is_outdated = plan.needs_layout or plan.leaving != self._epoch.layout.leaving
         has_changes = joins or plan.applied or plan.accepted or self._changes.key_orders
+        is_outdated |= bool(self._changes.registrations)
         return Mark.CHECKPOINT_FOR_MEMBERSHIP if has_changes or is_outdated else None
 
     def _is_recording_due(self) -> bool:

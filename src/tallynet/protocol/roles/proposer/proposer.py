@@ -143,6 +143,10 @@ class Proposer:
         return self._ballots
 
     @property
+    def changes(self) -> PendingChanges:
+        return self._changes
+
+    @property
     def lacks_inventory(self) -> bool:
         """Whether a released cell may have votes that no complete poll has shown."""
         return self._silent is None or self._released.has_silent_cell(self._silent)
@@ -480,7 +484,7 @@ class Proposer:
         if collect_indices(plan.applied) & epoch.registry.servers:
             is_needed = isinstance(outcome, Abort) or (result and epoch.ledger.has_recovered_batch)
             sums = tuple(s for s in sums if is_needed and s.round_number == epoch.round_number)
-        reachable |= PeerSet.from_indices(member.index for member in joins)
+        reachable |= collect_indices(member for member in joins if not member.is_intermittent)
         decision = Decision(
             *epoch.position,
             outcome,
@@ -495,6 +499,7 @@ class Proposer:
             accepted_removals=plan.accepted,
             join_nonces=nonces,
             key_orders=self._changes.key_orders,
+            phones=self._changes.select_phone_changes(outcome, plan, fleet),
             incarnations=self._prover.list_incarnations(leader, is_recovery=False)
             + self._prover.list_joining_incarnations(joins, nonces),
             needs_confirmations=result is not None and epoch.registry.has_intermittent_peers,

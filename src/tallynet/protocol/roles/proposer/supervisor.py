@@ -33,6 +33,7 @@ from tallynet.protocol.roles.proposer.blocked_leaders import BlockedLeaders
 from tallynet.protocol.roles.proposer.loss_reports import LossKind, LossReports
 from tallynet.protocol.roles.proposer.participation_target import ParticipationTarget
 from tallynet.protocol.roles.proposer.quorum_estimator import QuorumEstimator
+from tallynet.protocol.roles.proposer.running_phones import RunningPhoneReports
 from tallynet.protocol.roles.proposer.tally_timeout import describe_tally_timeout
 from tallynet.protocol.services.routing.cell_reports import merge_reports
 from tallynet.protocol.services.routing.router import Router
@@ -97,6 +98,7 @@ class Supervisor:
         self._start_times = dict.fromkeys(Phase, math.inf)
         self._shared = NO_PEERS  # the suspicions that the tasks were last given
         self._progress: Progress | None = None  # as last sent to the cells
+        self.running_phones = RunningPhoneReports(self._clock, self._epoch)
         self.losses = LossReports(environment, self._epoch)
         self.blocked_leaders = BlockedLeaders(environment, detector, self._epoch)
         self._progress_time = self._sharing_time = -math.inf
@@ -440,6 +442,7 @@ class Supervisor:
             return
         report = self._report
         is_waiting = report.waiting_cells or report.cells != self._router.all_cells
+        is_waiting = is_waiting or self.running_phones.find_missing_phones(self.admitted)
         self._enter_phase(Phase.AWAITING_STRAGGLERS if is_waiting else Phase.DRAINING)
         start_time = self._start_times[Phase.AWAITING_STRAGGLERS]
         start_time -= self._epoch.earlier_straggler_seconds
@@ -515,9 +518,11 @@ class Supervisor:
             reason = self._target.describe_shortfall(self.vote_count)
         elif shortfall := self._find_shortfall():
             reason = shortfall
-        elif missing := self.reachable - self.admitted:
+        elif missing := self.reachable - self.admitted - self._epoch.registry.non_voting:
             reason = f"reachable peers without a vote: {len(missing)}"
-        else:  # such as an intermittent peer that is online
+        elif missing := self.running_phones.find_missing_phones(self.admitted):
+            reason = f"running phones without a vote: {len(missing)}"
+        else:
             reason = f"cells that still expect a vote: {len(self._report.waiting_cells)}"
         times = self._estimator.estimated_time, self._target.quorum_time
         return Progress(

@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
-from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
@@ -109,10 +108,6 @@ class Uploader:
         candidates = self._iterate_delegates(is_small)
         delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
         assert delegate is not None  # the last candidate is this peer
-        if delegate == self._index and self._member.is_intermittent:
-            # Holders take its vote only from a delegate, which checks it. All get another try.
-            self._failed_delegates.clear()
-            return
         for holder in self._awaited_holders if delegate == self._index else ():
             self._detector.watch_peer(holder)
         if delegate == self._delegate:
@@ -170,8 +165,6 @@ class Uploader:
             self.handle_upload_request(delegate, UploadRequest(self._height))
         elif delegate == self._index:
             self._disperser.handle_request(self._index, request)
-        elif self._member.is_intermittent:  # no server adopts its suspicions
-            self._outbox.send_message(delegate, replace(request, unreachable=NO_PEERS))
         else:
             self._outbox.send_message(delegate, request)
 

@@ -12,6 +12,7 @@ from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.interface import CancelledRemovals, PendingRemovals
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, RemovalReply
 from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.phone_changes import Registrations
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
 from tallynet.protocol.services.membership.requested_batches import attach_batches
@@ -54,6 +55,7 @@ class MembershipAgent:
         self._first_answer_time = math.inf  # of any contact, while this peer joins
         self._joining: dict[int, _JoiningProcess] = {}
         self._phones: dict[int, tuple[Member, float]] = {}  # each with the time of its request
+        self._registrations: dict[int, tuple[bytes, float]] = {}  # likewise; see `Registrations`
         self._removals = RemovalBatches(environment.clock, history)
         self._round_number = history.epoch.round_number
         self._round_time = -math.inf  # when this peer entered that round, unless it started in it
@@ -83,6 +85,13 @@ class MembershipAgent:
             self._phones.setdefault(member.index, (member, self._clock.now))
         self._clock.schedule_tick()
         return member.index in self._phones
+
+    def submit_registration(self, index: int, signing_key: bytes = b"") -> bool:
+        """The caller has authenticated the phone. Return False if too many are pending."""
+        if len(self._registrations) < MAX_PENDING_PHONE_COUNT:
+            self._registrations.setdefault(index, (signing_key, self._clock.now))
+        self._clock.schedule_tick()
+        return index in self._registrations
 
     def describe_removals(self) -> PendingRemovals | None:
         return self._removals.describe_removals()
@@ -136,7 +145,8 @@ class MembershipAgent:
         )
         if not (self._removals or self._key_orders) or epoch.height != self._wait_height:
             self._wait_height, self._wait_start = epoch.height, math.inf
-        if not (nonces or self._removals or self._key_orders or is_withdrawing):
+        registrations = self._select_registrations()
+        if not (nonces or registrations or self._removals or self._key_orders or is_withdrawing):
             return
         self._clock.schedule_tick()
         cell = epoch.layout.get_cell(self._identity.index)
@@ -148,11 +158,22 @@ class MembershipAgent:
                 self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
             age_seconds = self._compute_age_seconds(nonces)
             request = ChangeRequest(epoch.height, joins, [], nonces, age_seconds, self._key_orders)
+            request.registrations = registrations
             request = attach_batches(request, self._removals.prepare_request())
             self._outbox.send_message(leader, request)
         self._leader = leader
         if leader is not None and (self._removals or self._key_orders or self._backup is not None):
             self._send_backup_request()
+
+    def _select_registrations(self) -> Registrations:
+        """Discard those that have taken effect. That of a joining phone waits for its join."""
+        is_valid = self._history.epoch.registry.accepts_registration
+        self._registrations = {
+            index: item
+            for index, item in self._registrations.items()
+            if index in self._phones or is_valid(index, item[0])
+        }
+        return {i: key for i, (key, _) in self._registrations.items() if i not in self._phones}
 
     def _restart_requests(self) -> None:
         self._retries = self._detector.create_retries()
@@ -190,6 +211,7 @@ class MembershipAgent:
     def _compute_age_seconds(self, joining: Iterable[int]) -> int:
         """A change can take several decisions, and waits for a slow round only once."""
         start_times = [self._get_join(index)[1] for index in joining]
+        start_times += (time for _, time in self._registrations.values())
         start_times.append(self._removals.start_time)
         if self._key_orders:
             start_times.append(self._key_order_time)

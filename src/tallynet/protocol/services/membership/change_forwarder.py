@@ -6,6 +6,7 @@ hears only from its children in the tree, however many devices join.
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -97,6 +98,7 @@ class ChangeForwarder:
         joins = {m.index: (m, r.nonces.get(m.index, 0)) for r in requests for m in r.joins}
         indices = sorted(joins)[:MAX_JOINS_PER_DECISION]
         ages = (r.age_seconds + self._clock.now - time for r, time in level.requests.values())
+        registrations = (item for request in requests for item in request.registrations.items())
         merged = ChangeRequest(
             self._height,
             [joins[index][0] for index in indices],
@@ -105,5 +107,6 @@ class ChangeForwarder:
             int(max([0, *ages])),
             max((request.key_orders for request in requests), key=len, default=()),
             next_index,
+            registrations=dict(islice(registrations, MAX_JOINS_PER_DECISION)),
         )
         return attach_batches(merged, (batch for r in requests for batch in extract_batches(r)))

@@ -2,18 +2,23 @@
 
 import bisect
 import math
+from collections.abc import Iterable
+from itertools import pairwise
 from typing import NamedTuple
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member
+from tallynet.protocol.messages.gateway import IdlePhones
 from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.placement.layout import build_fleet_rule
+from tallynet.protocol.records.decision import Final, Outcome
 from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.phone_changes import PhoneChanges, Registrations
 from tallynet.protocol.services.membership.removal_policy import (
     FleetState,
     RemovalPlan,
@@ -43,6 +48,14 @@ class _Join(NamedTuple):
     expiry: float
 
 
+def select_common_peers(sets: Iterable[PeerSet], minimum_count: int) -> PeerSet:
+    """Return the peers that are in at least `minimum_count` of `sets`."""
+    levels = [NO_PEERS] * minimum_count  # level i has the peers that are in over i sets so far
+    for peers in sets:
+        levels = [levels[0] | peers, *(high | (low & peers) for low, high in pairwise(levels))]
+    return levels[-1]
+
+
 class PendingChanges:
     """The changes that were requested at one height. Each expires unless it is repeated.
 
@@ -70,6 +83,9 @@ class PendingChanges:
             is_first = epoch.height == epoch.round_height
             self._accepted_time = self._clock.now if is_first else -math.inf
         self._joins: dict[int, _Join] = {}
+        self.registrations: Registrations = {}  # a decision always applies them
+        self._keyring = history.keyring
+        self._idle_phones: dict[int, PeerSet] = {}  # by listed server
         self._batches: dict[int, list[RequestedBatch]] = {}  # by forwarder
         self._removal_expiries: dict[int, float] = {}  # by forwarder
         self._unanswered: set[int] = set()  # forwarders
@@ -85,7 +101,7 @@ class PendingChanges:
     @property
     def _has_requests(self) -> bool:
         return self._clock.now < self._expiry and bool(
-            self._joins or self._removal_expiries or self.key_orders
+            self._joins or self._removal_expiries or self.key_orders or self.registrations
         )
 
     def handle_request(self, forwarder: int, request: ChangeRequest) -> None:
@@ -97,7 +113,11 @@ class PendingChanges:
         self._request_time = min(self._request_time, now - request.age_seconds)
         expiry = now + self._timing.demand_lease_seconds
         self.key_orders = max(self.key_orders, request.key_orders, key=len)
-        if request.joins or batches or request.key_orders:
+        for index, key in request.registrations.items():
+            has_capacity = len(self.registrations) < MAX_JOINS_PER_DECISION
+            if has_capacity and registry.accepts_registration(index, key):
+                self.registrations.setdefault(index, key)
+        if request.joins or batches or request.key_orders or request.registrations:
             self._expiry = expiry
         self._joins = {i: join for i, join in self._joins.items() if join.forwarder != forwarder}
         for member in request.joins:
@@ -111,6 +131,26 @@ class PendingChanges:
             self._unanswered.add(forwarder)
             if batches != previous_batches:
                 self.removal_time = now
+
+    def handle_idle_phones(self, sender: int, report: IdlePhones) -> None:
+        if sender in self._keyring.listed_servers:
+            self._idle_phones[sender] = report.phones
+
+    def select_phone_changes(
+        self, outcome: Outcome, removals: RemovalPlan, fleet: FleetState
+    ) -> PhoneChanges | None:
+        """Expiries wait for the operator's removals, with which they share one limit."""
+        expired = NO_PEERS
+        has_removals = removals.applied or removals.accepted or self._accepted_peers
+        if isinstance(outcome, Final) and self._idle_phones and not has_removals:
+            quorum = self._keyring.server_lists[-1].content.quorum
+            idle = select_common_peers(self._idle_phones.values(), quorum) & self._registry.phones
+            idle -= outcome.participants | PeerSet.from_indices(self.registrations)
+            expired = idle and self._policy.limit_expiries(idle, fleet)
+        if expired:
+            self._outbox.count_mark(Mark.PHONES_EXPIRED)
+        registrations = dict(sorted(self.registrations.items()))
+        return PhoneChanges(registrations, expired) if registrations or expired else None
 
     def answer_removals(self, fleet: FleetState, child_level: int) -> None:
         """`fleet` is from a poll that began after `removal_time`."""

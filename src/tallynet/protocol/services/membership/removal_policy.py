@@ -7,6 +7,7 @@ data, or once it is silent and the operator has confirmed the loss. No timeout r
 A decision that lists a server as reachable voids the confirmation of its loss.
 """
 
+import bisect
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 from itertools import islice
@@ -149,6 +150,17 @@ class RemovalPolicy:
             bool(pending and has_successor) and self._is_layout_outdated(pending, fleet.reachable),
         )
 
+    def limit_expiries(self, phones: PeerSet, fleet: FleetState) -> PeerSet:
+        """Return the lowest of `phones`, as many as could be removed without a confirmation."""
+        reachable_count = len(fleet.reachable & self._registry.acceptors)
+
+        def is_refused(stop_index: int) -> bool:
+            subset = phones & PeerSet.from_range(0, stop_index)
+            return bool(self._find_minority_refusal(subset, subset, reachable_count))
+
+        stop_indices = range(1, self._registry.members.index_limit + 1)
+        return phones & PeerSet.from_range(0, bisect.bisect(stop_indices, False, key=is_refused))
+
     @cached_property
     def _servers(self) -> PeerSet:
         return self._registry.servers
@@ -258,7 +270,9 @@ class RemovalPolicy:
         keyring = self._history.keyring
         listed = keyring.listed_servers & self._servers
         count = len(listed - peers)
-        if not listed & peers or count >= (quorum := keyring.server_lists[-1].content.quorum):
+        if not (keyring.has_phones and listed & peers):
+            return ""
+        if count >= (quorum := keyring.server_lists[-1].content.quorum):
             return ""
         return (
             f"{format_count(count, 'server')} of the phones' server list would remain, and its "
@@ -289,7 +303,8 @@ class RemovalPolicy:
         """
         if not silent:
             return ""
-        has_intermittent_peers, earlier_count, _ = self._recent_removals
+        has_intermittent_peers, removed_count, _, expired_count = self._recent_removals
+        earlier_count = removed_count + expired_count
         remaining_count = len(self._registry.indices - peers)
         quorum = compute_share(remaining_count, self._settings.quorum_percent)
         total_count = remaining_count + len(silent) + earlier_count

@@ -186,7 +186,7 @@ class Relay:
             self._replies.send_reply(current)
             self._clock.schedule_tick()
         else:  # of the current ballot, only a proposer that is resumed from a snapshot awaits this
-            higher_ballot = current.ballot if self._index in self._acceptors else None
+            higher_ballot = current.ballot
             refusal = Reply(request.ballot, higher_ballot=higher_ballot)
             send_reply(
                 RelayReply(
@@ -286,9 +286,8 @@ class Relay:
         suspicions: PeerSet,
         send_reply: Callable[[RelayReply], None],
     ) -> None:
-        pending_nodes = set(self._layout.tree.get_child_nodes(node))
-        if not isinstance(chunks.head, Accept):  # intermittent peers need only the labels
-            pending_nodes = {n for n in pending_nodes if self._layout.ranked[n] in self._acceptors}
+        children = self._layout.tree.get_child_nodes(node)
+        pending_nodes = {n for n in children if self._layout.ranked[n] in self._acceptors}
         if node in self._broadcasts:
             self._broadcasts[node].is_ended = True
         broadcast = self._broadcasts[node] = Broadcast(

@@ -253,8 +253,7 @@ class FragmentReconstruction:
         is_slow = is_current and not is_small and needs_delegate(member, cell)
         if is_current and has_delegate and (is_small or is_slow):
             yield from itertools.islice(holders, 1)
-        # A single fragment cannot be checked, so none is taken from an intermittent voter.
-        itself = [] if member.is_intermittent else [voter]
+        itself = [] if member.is_intermittent else [voter]  # a phone answers no request
         if (member.is_dialable and not is_slow) or voter == self._index:
             yield from itself
         yield from holders
@@ -264,7 +263,8 @@ class FragmentReconstruction:
         if rebuild.vote is None and rebuild.silent_sources is not None:
             owners = self._find_unheard_owners(rebuild)
             # A voter that is reachable is asked by the requester, and reports its own failure.
-            if rebuild.voter not in owners or not self._detector.watch_peer(rebuild.voter):
+            is_asked = rebuild.voter in owners & self._store.epoch.registry.acceptors
+            if not (is_asked and self._detector.watch_peer(rebuild.voter)):
                 self._store.report_loss(rebuild.cell, owners, rebuild.voter)
         if rebuild.vote is not None:
             return

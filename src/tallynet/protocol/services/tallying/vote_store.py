@@ -296,8 +296,7 @@ class VoteStore:
 
     def handle_closed_set_request(self, sender: int, request: ClosedSetRequest) -> None:
         cell_index = request.cell_index
-        is_trusted = not self._environment.identity.certificate.is_intermittent
-        closed_set = self.get_closed_set(cell_index) if is_trusted else None
+        closed_set = self.get_closed_set(cell_index)
         own_id = None
         own_cell = self.epoch.layout.get_cell(self._environment.identity.index)
         if closed_set is None and self._is_retained and own_cell and own_cell.index == cell_index:

@@ -44,7 +44,7 @@ class VoterConnections:
             return
         missing = PeerSet.from_indices(
             voter
-            for voter in (voters & epoch.registry.indices) - epoch.registry.servers
+            for voter in (voters & epoch.registry.acceptors) - epoch.registry.servers
             if not self.is_connected(voter) and self._retries.should_transmit(voter, self._index)
         )
         for current_cell in epoch.layout.cells if missing else ():
@@ -65,7 +65,7 @@ class VoterConnections:
             if self._index in voters:
                 self._detector.send_ping(server)
         elif sender == server:
-            phones = (voters & epoch.registry.indices) - epoch.registry.servers
+            phones = (voters & epoch.registry.acceptors) - epoch.registry.servers
             for voter in filter(self.is_connected, phones):
                 connection = ConnectionRequest(server, PeerSet.from_indices([voter]))
                 forwarded = replace(request, height=epoch.height, connection=connection)

@@ -55,6 +55,11 @@ public abstract class KeyboardApplication implements Application {
     }
 
     @Override
+    public int getMinimumLabelVotes() {
+        return task.minimumLabelVotes;
+    }
+
+    @Override
     public void discardRounds(int firstRound) throws IOException {
         Keyboard changed = takeKeyboard();
         changed.discardRounds(firstRound);

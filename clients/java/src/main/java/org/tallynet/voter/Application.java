@@ -17,6 +17,14 @@ public interface Application {
      */
     int[] computeVote(int roundNumber) throws IOException;
 
+    /**
+     * A visit asks for no vote, and fails with {@code wrong_task}, in a network whose labels need
+     * fewer votes than this.
+     */
+    default int getMinimumLabelVotes() {
+        return 1;
+    }
+
     /** The operator has recovered the network: labels from {@code firstRound} on are void. */
     void discardRounds(int firstRound) throws IOException;
 

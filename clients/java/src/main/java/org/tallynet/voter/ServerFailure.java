@@ -12,7 +12,8 @@ final class ServerFailure extends Exception {
     private static final List<String> PERMANENT_CODES =
             Arrays.asList(
                     "invalid_request", "wrong_network", "invalid_signature", "invalid_ticket",
-                    "revoked", "wrong_task", "other_result", "too_large", "labels_lost");
+                    "other_key", "revoked", "wrong_task", "other_result", "too_large",
+                    "labels_lost");
 
     final String code;
     final int retryAfterSeconds;

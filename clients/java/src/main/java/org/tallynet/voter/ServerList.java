@@ -30,6 +30,7 @@ final class ServerList {
     final int quorum;
     final List<Server> servers = new ArrayList<>();
     final byte[] tlsRoot;
+    final int minimumLabelVotes;
 
     ServerList(byte[] statement) throws FormatException {
         RecordReader reader = new RecordReader(statement);
@@ -43,6 +44,7 @@ final class ServerList {
             addServer(new Server(record));
         }
         tlsRoot = reader.readBlob();
+        minimumLabelVotes = reader.readPositive("minimum_label_votes");
         RecordReader.checkRange("quorum", quorum, (3 * servers.size() + 4) / 5, servers.size());
     }
 

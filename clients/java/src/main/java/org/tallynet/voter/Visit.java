@@ -146,6 +146,13 @@ final class Visit {
                 throw new ServerFailure(
                         "wrong_task", "the round has " + status.task + "; expected " + task);
             }
+            int minimum = state.serverList.minimumLabelVotes;
+            if (minimum < application.getMinimumLabelVotes()) {
+                throw new ServerFailure(
+                        "wrong_task",
+                        "the network's minimum_label_votes is " + minimum + "; expected at least "
+                                + application.getMinimumLabelVotes());
+            }
             int[] vector = application.computeVote(state.lastFinalRound + 1);
             if (vector == null) {
                 return Outcome.NOT_VOTED;

@@ -1,0 +1,323 @@
+"""The HTTP API of docs/http-api.md, served by a phone from its own state and from the gateways."""
+
+import asyncio
+import contextlib
+import math
+import time
+import urllib.parse
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from tallynet.phone.hosts import EventLoopHost
+from tallynet.phone.interface import FinalLabels, RefusedError
+from tallynet.phone.reads import read_record, read_target
+from tallynet.phone.running_phone import RunningPhone
+from tallynet.phone.session import Session
+from tallynet.phone.status import adapt_status, build_offline_status
+from tallynet.protocol.interface import Cause, VoteResult, VoteState
+from tallynet.protocol.records.registry import build_registry
+from tallynet.runtime.api.bodies import (
+    BINARY_TYPE,
+    MESSAGEPACK_TYPE,
+    PROMETHEUS_TYPE,
+    PeerStatus,
+    Pending,
+)
+from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
+from tallynet.runtime.api.openapi import build_openapi_document
+from tallynet.runtime.api.parameters import parse_path_number, parse_row_range, parse_timeout
+from tallynet.runtime.api.remedies import REMEDIES, explain_status
+from tallynet.runtime.api.router import Route
+from tallynet.runtime.api.routes import MINIMUM_FETCH_SECONDS, build_peer_status
+from tallynet.runtime.api.votes import DEFAULT_VOTE_TIMEOUT_SECONDS, build_vote_response, read_vote
+from tallynet.runtime.directory import PeerDirectory
+from tallynet.runtime.logs import log_info
+from tallynet.tally.vector import serialize_vector
+from tallynet.voter_protocol.fields import FormatError
+
+STATUS_TIMEOUT_SECONDS = 2.0  # after which the last status of a gateway is served
+STATUS_INTERVAL_SECONDS = 0.2  # the least between two requests for it; 10 times that until ready
+POLL_INTERVAL_SECONDS = 1.0
+MINIMUM_READ_SECONDS = 30.0  # below the time that `Client` waits beyond `timeout`
+
+_Result = TypeVar("_Result")
+
+
+class PhoneRoutes:
+    def __init__(self, directory: PeerDirectory) -> None:
+        self._directory = directory
+        self._index, self._settings = directory.config.member.index, directory.genesis.settings
+        status = build_offline_status(
+            self._index, build_registry(directory.genesis), self._settings
+        )
+        self._status = build_peer_status(status, directory, storage_error=None)  # of a gateway
+        self._status_time = time.monotonic()
+        self._is_connected = True
+        self._refresh: asyncio.Event | None = None  # set when the request for the status has ended
+        self._phone: RunningPhone | None = None
+        self._host: EventLoopHost | None = None
+        self._obstacle: tuple[Cause, str] = ("catching_up", "this peer is starting")
+        self._progress = asyncio.Event()
+        self._logged_state: tuple[bool, int] | None = None
+
+    def list_routes(self) -> list[Route]:
+        server_paths = ("/v1/membership", "/v1/membership/cancel", "/v1/recovery")
+        return [
+            Route("GET", "/v1/status", self._get_status),
+            Route("PUT", "/v1/rounds/{round}/vote", self._put_vote),
+            Route("GET", "/v1/rounds/{round}", self._get_record),
+            Route("GET", "/v1/rounds/{round}/labels", self._get_labels),
+            Route("GET", "/v1/rounds/{round}/count-exponents", self._get_count_exponents),
+            Route("GET", "/v1/rounds/{round}/tally", self._get_tally),
+            Route("GET", "/v1/decisions/{height}", self._get_decision),
+            Route("GET", "/v1/members", self._pass_request),
+            Route("GET", "/v1/attendance", self._pass_request),
+            Route("GET", "/v1/genesis", self._get_genesis),
+            Route("GET", "/v1/openapi.json", self._get_openapi),
+            *(Route("POST", path, self._refuse_order) for path in server_paths),
+            *self.list_monitoring_routes(),
+        ]
+
+    def list_monitoring_routes(self) -> list[Route]:
+        return [
+            Route("GET", "/metrics", self._get_metrics),
+            Route("GET", "/healthz", self._get_health),
+        ]
+
+    def attach_phone(self, phone: RunningPhone, host: EventLoopHost) -> None:
+        self._phone, self._host, self._refresh = phone, host, None
+
+    def set_obstacle(self, cause: Cause, reason: str) -> None:
+        """Detach the phone, which cannot run for that reason."""
+        self._phone, self._host, self._obstacle = None, None, (cause, reason)
+
+    def notify_progress(self) -> None:
+        self._progress.set()
+        self._progress.clear()
+        phone = self._phone
+        if (
+            phone
+            and (state := (phone.is_ready, phone.state.last_final_round)) != self._logged_state
+        ):
+            self._logged_state = state
+            log_info("state_changed", is_ready=state[0], last_final_round=state[1])
+            if phone.is_ready:
+                self._status_time = -math.inf
+
+    @property
+    def _ready_phone(self) -> RunningPhone | None:
+        phone, host = self._phone, self._host
+        return phone if phone and host and phone.is_ready and not host.failure.done() else None
+
+    def _describe_status(self) -> PeerStatus:
+        status = self._status
+        if (phone := self._phone) is None:
+            cause, reason = self._obstacle
+            status = replace(
+                status,
+                peer=self._index,
+                state="catching_up",
+                first_missing_round=status.last_final_round + 1,
+                cause=cause,
+                progress=replace(status.progress, reason=reason),
+            )
+        else:
+            status = adapt_status(status, phone, self._is_connected)
+        error = status.progress.reason if status.cause == "storage_failing" else None
+        return replace(
+            status, intermittent=True, remedy=REMEDIES[status.cause], storage_error=error
+        )
+
+    async def _fetch_status(self) -> PeerStatus:
+        phone, host, is_ready = self._phone, self._host, self._ready_phone is not None
+        interval = STATUS_INTERVAL_SECONDS * (1 if is_ready else 10)
+        if phone and host and not self._refresh and time.monotonic() > self._status_time + interval:
+            self._refresh = asyncio.Event()
+            host.start_task(self._refresh_status(phone, self._refresh))
+        if is_ready and self._refresh is not None:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._refresh.wait(), STATUS_TIMEOUT_SECONDS)
+        return self._describe_status()
+
+    async def _refresh_status(self, phone: RunningPhone, done: asyncio.Event) -> None:
+        async def read_status(session: Session, url: str) -> PeerStatus:
+            response = await read_target("/v1/status", session, url, 2 * STATUS_TIMEOUT_SECONDS)
+            try:
+                return msgspec.json.decode(response.body, type=PeerStatus)
+            except msgspec.DecodeError as error:
+                raise FormatError(f"the status is invalid: {error}") from error
+
+        status = None
+        with contextlib.suppress(RefusedError):
+            status = await phone.try_servers(read_status, MINIMUM_FETCH_SECONDS)
+        self._status, self._is_connected = status or self._status, status is not None
+        self._status_time, self._refresh = time.monotonic(), None
+        done.set()
+
+    async def _get_status(self, _: Request) -> Response:
+        return build_json_response(await self._fetch_status())
+
+    async def _get_health(self, _: Request) -> Response:
+        if self._ready_phone is None:
+            raise self._build_catching_up_error()
+        return Response(b"ready\n", "text/plain")
+
+    async def _get_metrics(self, _: Request) -> Response:
+        from tallynet.runtime.api.metrics import render_status_metrics  # as for a peer
+
+        return Response(render_status_metrics(await self._fetch_status()), PROMETHEUS_TYPE)
+
+    async def _get_genesis(self, _: Request) -> Response:
+        return Response(self._directory.genesis.encoded, MESSAGEPACK_TYPE)
+
+    async def _get_openapi(self, _: Request) -> Response:
+        return build_json_response(build_openapi_document())
+
+    async def _refuse_order(self, _: Request) -> Response:
+        message = (
+            f"peer {self._index} is a phone; submit the operator's orders to an always-on peer"
+        )
+        raise ApiError(422, "invalid_order", message)
+
+    async def _put_vote(self, request: Request) -> Response:
+        round_number = parse_path_number(request, "round")
+        timeout_seconds = parse_timeout(request, DEFAULT_VOTE_TIMEOUT_SECONDS)
+        vote = await read_vote(request, self._settings)
+        pending: VoteResult | None = None  # once this request's vector may have been stored
+
+        def submit_vote() -> VoteResult | None:
+            nonlocal pending
+            if (phone := self._ready_phone) is None:
+                return None
+            result = VoteResult(VoteState.PENDING)
+            with contextlib.suppress(OSError):  # the phone restarts, with or without the vote
+                result = phone.submit_vote(round_number, vote.vector, vote.digest)
+            if result.state is VoteState.PENDING:
+                pending = result
+            is_unknown = result.state is VoteState.UNKNOWN and pending is not None and was_open
+            return None if result.state is VoteState.PENDING or is_unknown else result
+
+        was_open = self._phone is None or round_number > self._phone.last_decided_round
+        result = await self._poll_result(submit_vote, timeout_seconds)
+        if result is None and pending is not None and pending.attempt:
+            result = VoteResult(VoteState.ACKNOWLEDGED, pending.attempt)  # from before an abort
+        if result is not None:
+            self._status_time = -math.inf
+            return build_vote_response(result, round_number, self._index, vote)
+        if pending is None:
+            raise self._build_catching_up_error()
+        return build_json_response(Pending("pending"), 202)
+
+    async def _get_record(self, request: Request) -> Response:
+        round_number = parse_path_number(request, "round")
+        await self._wait_until_final(round_number, parse_timeout(request))
+        return await self._try_servers(partial(read_record, round_number), MINIMUM_FETCH_SECONDS)
+
+    async def _get_labels(self, request: Request) -> Response:
+        return Response(serialize_vector((await self._fetch_labels(request)).labels), BINARY_TYPE)
+
+    async def _get_count_exponents(self, request: Request) -> Response:
+        if (exponents := (await self._fetch_labels(request)).count_exponents) is None:
+            message = "the labels have no count exponents, because minimum_label_votes is 1"
+            raise ApiError(404, "no_counts", message)
+        return Response(exponents.tobytes(), BINARY_TYPE)
+
+    async def _fetch_labels(self, request: Request) -> FinalLabels:
+        def read_labels() -> FinalLabels | None:
+            if (phone := self._ready_phone) is None or number > phone.state.last_final_round:
+                return None
+            labels = phone.read_labels(number)
+            if labels is None and number in phone.lost_label_rounds:
+                phone.lost_label_rounds.remove(number)  # the next request searches again
+                raise ApiError(410, "lost", f"no server has the labels of round {number}")
+            return labels
+
+        number, seconds = await self._require_final_round(request)
+        if (labels := await self._poll_result(read_labels, seconds)) is None:
+            message = f"the labels of round {number} are being fetched from the gateways"
+            raise ApiError(503, "catching_up", message)
+        return labels
+
+    async def _get_tally(self, request: Request) -> Response:
+        parse_row_range(request, self._settings.probe_count)
+        _, seconds = await self._require_final_round(request)
+        read_tally = partial(read_target, _format_target(request))
+        return await self._try_servers(
+            read_tally, max(seconds, MINIMUM_READ_SECONDS), "unavailable"
+        )
+
+    async def _get_decision(self, request: Request) -> Response:
+        parse_path_number(request, "height")
+        deadline = time.monotonic() + parse_timeout(request)
+        while (response := await self._pass_request(request)).status == 404 and (
+            (remaining := deadline - time.monotonic()) > 0
+        ):
+            await self._wait_for_progress(min(remaining, POLL_INTERVAL_SECONDS))
+        return response
+
+    async def _pass_request(self, request: Request) -> Response:
+        await self._wait_until_final(0, parse_timeout(request))
+        read = partial(read_target, _format_target(request))
+        return await self._try_servers(read, MINIMUM_READ_SECONDS)
+
+    async def _try_servers(
+        self,
+        read: Callable[[Session, str], Awaitable[Response]],
+        timeout_seconds: float,
+        code: str = "catching_up",
+    ) -> Response:
+        response = None
+        if (phone := self._ready_phone) is not None:
+            with contextlib.suppress(RefusedError, OSError):
+                response = await phone.try_servers(read, timeout_seconds)
+        if response is None:
+            raise ApiError(503, code, f"no gateway has answered within {timeout_seconds:g} s")
+        return response
+
+    async def _require_final_round(self, request: Request) -> tuple[int, float]:
+        """Return the request's round once it is final, and the seconds that a fetch may take."""
+        number, timeout_seconds = parse_path_number(request, "round"), parse_timeout(request)
+        deadline = time.monotonic() + timeout_seconds
+        if not await self._wait_until_final(number, timeout_seconds):
+            explanation = explain_status(await self._fetch_status())
+            raise ApiError(404, "not_final", f"round {number} is not final: {explanation}")
+        return number, max(deadline - time.monotonic(), MINIMUM_FETCH_SECONDS)
+
+    async def _wait_until_final(self, round_number: int, timeout_seconds: float) -> bool:
+        """Return whether the round became final in time. Raise if the phone is catching up."""
+
+        def check_round() -> bool | None:
+            phone = self._ready_phone
+            return (phone is not None and phone.state.last_final_round >= round_number) or None
+
+        is_final = await self._poll_result(check_round, timeout_seconds)
+        if self._ready_phone is None:
+            raise self._build_catching_up_error()
+        return bool(is_final)
+
+    async def _poll_result(
+        self, read: Callable[[], _Result | None], timeout_seconds: float
+    ) -> _Result | None:
+        deadline = time.monotonic() + timeout_seconds
+        while (result := read()) is None and (remaining := deadline - time.monotonic()) > 0:
+            await self._wait_for_progress(remaining)
+        return result
+
+    async def _wait_for_progress(self, timeout_seconds: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._progress.wait()
+
+    def _build_catching_up_error(self) -> ApiError:
+        explanation = explain_status(self._describe_status())
+        return ApiError(503, "catching_up", f"the peer is catching up: {explanation}")
+
+
+def _format_target(request: Request) -> str:
+    names = ("start", "stop", "permission", "include_unconfirmed")
+    query = urllib.parse.urlencode({n: request.query[n][:512] for n in names if n in request.query})
+    return f"{request.path}?{query}"

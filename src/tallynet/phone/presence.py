@@ -1,0 +1,49 @@
+"""`PUT /v1/presence`: announces a running phone, proves its freshness, and awaits changes."""
+
+from collections.abc import Callable
+
+from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS
+from tallynet.phone.session import Session
+from tallynet.protocol.roles.gateway.presence import AWAITED_HOLD_SECONDS, MAX_HOLD_SECONDS
+from tallynet.voter_protocol.bodies import Body, Status, require_section
+from tallynet.voter_protocol.certificates import VerificationError
+from tallynet.voter_protocol.statements import NO_DIGEST, Freshness, Presence
+
+ANSWER_TIMEOUT_SECONDS = 4.0  # beyond the time for which a server holds the request
+
+
+class PresenceWatch:
+    def __init__(
+        self, accept_status: Callable[[Status], None], find_voted_round: Callable[[], int]
+    ) -> None:
+        self.freshness: Freshness | None = None  # a quorum has signed it since this process started
+        self.status: Status | None = None  # the last answer; None after a failure
+        self._accept_status = accept_status
+        self._find_voted_round = find_voted_round
+
+    async def await_status(self, session: Session, url: str) -> None:
+        """Return once the server's status differs from its last answer, or after its timeout."""
+        state, seen, voted_round = session.state, self.status, self._find_voted_round()
+        nonce = NO_DIGEST if self.freshness else session.platform.random.randbytes(len(NO_DIGEST))
+        presence = Presence(state.server_list.network_id, state.voter, voted_round, nonce)
+        query: dict[str, int | str] = {}
+        timeout_seconds = SOCKET_TIMEOUT_SECONDS
+        if seen is not None and self.freshness:
+            decided = seen.last_decided_round - seen.last_final_round
+            query = {"after": seen.last_final_round, "decided": decided, "attempt": seen.attempt}
+            is_awaited = not decided and voted_round <= seen.last_final_round
+            timeout_seconds = AWAITED_HOLD_SECONDS if is_awaited else MAX_HOLD_SECONDS
+            timeout_seconds += ANSWER_TIMEOUT_SECONDS
+        status = None
+        try:
+            request = Body(signed=session.sign_statement(presence))
+            _, answer = await session.send_request(url, "presence", request, query, timeout_seconds)
+            if answer.signed is not None and not self.freshness:
+                _, proof = session.verify_answer(answer, Freshness)
+                if (proof.voter, proof.nonce) != (state.voter, nonce):
+                    raise VerificationError("the proof of freshness has another voter or nonce")
+                self.freshness = proof
+            status = require_section(answer.status, "status")
+        finally:
+            self.status = status
+        self._accept_status(status)

@@ -1,0 +1,71 @@
+"""`PUT /v1/read`: what grows with the fleet, a phone passes through from a gateway's HTTP API."""
+
+import hashlib
+
+import msgspec
+
+from tallynet.phone.platform import ServerError
+from tallynet.phone.results import fetch_old_result
+from tallynet.phone.session import Session
+from tallynet.phone.state import decode_result
+from tallynet.protocol.interface import RoundRecord
+from tallynet.protocol.records.decision import Decision, Final
+from tallynet.runtime.api.exchange import Response
+from tallynet.voter_protocol.bodies import Body, require_section
+from tallynet.voter_protocol.certificates import VerificationError
+from tallynet.voter_protocol.statements import Read
+
+READ_SOCKET_TIMEOUT_SECONDS = 45.0  # a server may fetch and encode a tally first
+
+
+async def read_target(
+    target: str, session: Session, url: str, timeout_seconds: float = READ_SOCKET_TIMEOUT_SECONDS
+) -> Response:
+    """Return the server's answer to a GET of `target`. Another server may do better than a 503."""
+    read = Read(session.state.server_list.network_id, session.state.voter, target)
+    request = Body(signed=session.sign_statement(read))
+    _, answer = await session.send_request(url, "read", request, None, timeout_seconds)
+    head, content = require_section(answer.response, "response"), answer.payload or b""
+    if head.status_code == 503 or not head.content_type.isprintable():
+        raise ServerError("unavailable", f"the answer to {target.partition('?')[0]} is 503")
+    return Response(content, head.content_type, head.status_code)
+
+
+async def read_record(round_number: int, session: Session, url: str) -> Response:
+    """A record is final exactly if its round is so on this phone, and is then checked."""
+    response = await read_target(f"/v1/rounds/{round_number}", session, url)
+    try:
+        record = None
+        if response.status == 200:
+            record = msgspec.json.decode(response.body, type=RoundRecord)
+        is_final = record is not None and record.state == "final"
+        if is_final != (round_number <= session.state.last_final_round):
+            raise ServerError("stale", f"round {round_number} is final only there, or only here")
+        if record is not None and is_final:
+            await _verify_record(round_number, record, session, url)
+    except msgspec.DecodeError as error:
+        raise VerificationError(f"the record or its decision is invalid: {error}") from error
+    return response
+
+
+async def _verify_record(
+    round_number: int, record: RoundRecord, session: Session, url: str
+) -> None:
+    if (held := session.state.final_result) and round_number == session.state.last_final_round:
+        result = held.statement
+    else:
+        result = decode_result(await fetch_old_result(session, url, round_number))
+    encoded = bytes((await read_target(f"/v1/decisions/{record.height}", session, url)).body)
+    if hashlib.sha256(encoded).digest() != result.decision_hash:
+        raise VerificationError(f"the decision of round {round_number} has another hash")
+    final = Decision.decode_record(encoded).outcome
+    assert isinstance(final, Final)
+    digests = (result.decision_hash, final.labels_digest, final.tally_digest)
+    if (
+        (record.decision_hash, record.labels_digest, record.tally_digest)
+        != tuple(digest.hex() for digest in digests)
+        or (record.round, record.attempt) != (round_number, result.attempt)
+        or record.registered_count != result.registered_count
+        or record.participants != list(final.participants)
+    ):
+        raise VerificationError(f"the record of round {round_number} contradicts its certificate")

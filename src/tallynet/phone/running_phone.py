@@ -1,0 +1,280 @@
+"""A phone that stays running, and answers the requests of its application as a peer does.
+
+One task holds a request at a gateway, which announces the phone and returns when the status
+changes. A second visits whenever there is a result to fetch or a vote to send. Each request of the
+application is an idempotent poll, which is repeated after `notify_progress`.
+"""
+
+import contextlib
+import math
+from collections.abc import Awaitable, Callable, Hashable
+from functools import partial
+from typing import Literal, TypeVar
+
+from tallynet.errors import OperatorError
+from tallynet.phone.confirmations import Confirmer
+from tallynet.phone.directory import Credentials
+from tallynet.phone.failover import Failover, ServerHints
+from tallynet.phone.interface import FinalLabels, LabelStore, Outcome, RefusedError
+from tallynet.phone.platform import ConcurrentPlatform, ServerError
+from tallynet.phone.presence import PresenceWatch
+from tallynet.phone.results import fetch_old_labels, fetch_old_result
+from tallynet.phone.session import Session
+from tallynet.phone.state import PhoneState, StoredVote, VoteRecord
+from tallynet.phone.visit import Visit
+from tallynet.protocol.interface import VoteResult, VoteState
+from tallynet.tally.labels import Labels
+from tallynet.tally.vector import Vector, compute_vector_digest
+from tallynet.voter_protocol.bodies import Status
+from tallynet.voter_protocol.codec import PayloadCodec
+from tallynet.voter_protocol.statements import matches_vote_digest
+
+MAX_BACKOFF_SECONDS = 4.0  # its application is waiting
+RETRY_DELAY_SECONDS = 2.0  # after a visit that has not registered the phone, or was refused
+LAG_DELAY_SECONDS = 0.1  # after a visit to a server that lacks a result which another one has
+FETCH_TIMEOUT_SECONDS = 60.0  # a poll starts the next fetch
+
+_Result = TypeVar("_Result")
+
+
+class RunningPhone:
+    def __init__(
+        self,
+        platform: ConcurrentPlatform,
+        credentials: Credentials,
+        state: PhoneState,
+        labels: LabelStore,
+    ) -> None:
+        self.state = state
+        self.hints = ServerHints()
+        self.refusal: RefusedError | None = None  # of the last visit
+        self.is_enrolling = False  # according to the last visit
+        self.lost_label_rounds: set[int] = set()
+        self._platform = platform
+        self._credentials = credentials
+        self._labels = labels
+        self._watch = PresenceWatch(self._handle_status, self._find_voted_round)
+        self._status: Status | None = None  # the newest whose results the phone has
+        self._was_ready = self._is_visiting = self._is_visit_due = False
+        self._fetches: set[Hashable] = set()
+        self._vote_digest: tuple[StoredVote, bytes] | None = None
+
+    def start_tasks(self) -> None:
+        self._request_visit()
+        self._platform.start_task(self._watch_network())
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether it has, and has confirmed, each result from before its start."""
+        state = self.state
+        if not self._was_ready and self._watch.freshness and self._status and not self._is_behind():
+            self._was_ready = state.is_confirmed or state.decided_result is None
+        is_excluded = self.refusal is not None or state.contradiction is not None
+        return self._was_ready and state.is_registered and not is_excluded
+
+    @property
+    def last_decided_round(self) -> int:
+        return self.state.last_final_round + (self.state.decided_result is not None)
+
+    @property
+    def vote_state(self) -> Literal["none", "pending", "admitted"]:
+        """Of the round after the last final one."""
+        record = self.state.vote_records.get(self.state.last_final_round + 1, VoteRecord())
+        if self.state.decided_result is not None:
+            return "admitted" if record.is_counted else "none"
+        if max(record.attempts.values(), default=0) >= self._attempt:
+            return "admitted"
+        return "none" if self.state.vote is None else "pending"
+
+    def submit_vote(self, round_number: int, vector: Vector, digest: bytes) -> VoteResult:
+        state = self.state
+        if not self.is_ready:
+            return VoteResult(VoteState.CATCHING_UP)
+        if round_number > state.last_final_round + 1:
+            return VoteResult(VoteState.ROUND_NOT_OPEN)
+        record = state.vote_records.get(round_number, VoteRecord())
+        attempts = (a for key, a in record.attempts.items() if matches_vote_digest(key, digest))
+        attempt = max(attempts, default=0)
+        if round_number <= self.last_decided_round:
+            return self._check_decided_vote(round_number, record, attempt)
+        if attempt >= self._attempt:
+            return VoteResult(VoteState.ACKNOWLEDGED, attempt)
+        is_taken, stored_digest = self.vote_state == "admitted", self._get_vote_digest()
+        if is_taken and stored_digest == digest and not self._is_visiting:
+            state.vote = stored_digest = None  # an abort must not send a refused vector again
+            self._platform.write_state(state)
+        if stored_digest is None and not is_taken:
+            task = self._credentials.task
+            payload = PayloadCodec(task).encode_payload(Labels(vector))
+            state.vote = vote = StoredVote(task, payload)
+            self._platform.write_state(state)
+            vote.is_sent, self._vote_digest = False, (vote, digest)
+            self._request_visit()
+        elif stored_digest != digest:
+            return VoteResult(
+                VoteState.ACKNOWLEDGED if attempt else VoteState.ALREADY_VOTED, attempt
+            )
+        return VoteResult(VoteState.PENDING, attempt)
+
+    def read_labels(self, round_number: int) -> FinalLabels | None:
+        """Return the labels of a final round, or None while they are being fetched."""
+        labels = self._read_stored_labels(round_number)
+        if labels is None:
+            self._start_fetch(("labels", round_number), partial(self._fetch_labels, round_number))
+        return labels
+
+    async def try_servers(
+        self, use_server: Callable[[Session, str], Awaitable[_Result]], timeout_seconds: float
+    ) -> _Result | None:
+        """Return None after `timeout_seconds`. Raise `RefusedError` if a retry will not help."""
+        session = self._create_session(timeout_seconds)
+        return await session.try_servers(partial(use_server, session))
+
+    @property
+    def _attempt(self) -> int:
+        """That of the open round."""
+        status = self._status
+        is_current = status is not None and status.last_decided_round == self.last_decided_round
+        return status.attempt if status is not None and is_current else 1
+
+    def _create_session(self, timeout_seconds: float) -> Session:
+        failover = Failover(self._platform, self.hints, timeout_seconds, MAX_BACKOFF_SECONDS)
+        key, _, shipped_list, _ = self._credentials
+        return Session(self.state, shipped_list, key, self._labels, failover, self._platform)
+
+    def _get_vote_digest(self) -> bytes | None:
+        if (vote := self.state.vote) is None:
+            return None
+        if self._vote_digest is None or self._vote_digest[0] is not vote:
+            vector = PayloadCodec(vote.task).decode_payload(vote.payload).vector
+            self._vote_digest = (vote, compute_vector_digest(vector))
+        return self._vote_digest[1]
+
+    def _find_voted_round(self) -> int:
+        return self.state.last_final_round + (self.vote_state == "admitted")
+
+    def _check_decided_vote(
+        self, round_number: int, record: VoteRecord, attempt: int
+    ) -> VoteResult:
+        if attempt:
+            return VoteResult(VoteState.ACKNOWLEDGED, attempt)
+        if record.is_counted is None:
+            if round_number <= self.state.last_final_round:  # otherwise a visit confirms it
+                fetch = partial(self._fetch_participation, round_number)
+                self._start_fetch(("participation", round_number), fetch)
+            return VoteResult(VoteState.PENDING)
+        if not record.is_counted:
+            return VoteResult(VoteState.ROUND_CLOSED)
+        is_known = record.final_attempt in record.attempts.values()
+        return VoteResult(VoteState.ALREADY_VOTED if is_known else VoteState.UNKNOWN)
+
+    def _read_stored_labels(self, round_number: int) -> FinalLabels | None:
+        with contextlib.suppress(OperatorError):  # the file is damaged, and is fetched again
+            return self._labels.read_labels(round_number)
+        return None
+
+    def _start_fetch(self, key: Hashable, fetch: Callable[[Session, str], Awaitable[bool]]) -> None:
+        async def run_fetch() -> None:
+            try:
+                await self.try_servers(fetch, FETCH_TIMEOUT_SECONDS)
+            except RefusedError as error:
+                if error.code == "labels_lost" and isinstance(key, tuple):
+                    self.lost_label_rounds.add(key[1])
+                await self._platform.sleep(RETRY_DELAY_SECONDS)
+            self._fetches.remove(key)
+            self._platform.notify_progress()
+
+        if key not in self._fetches:
+            self._fetches.add(key)
+            self._platform.start_task(run_fetch())
+
+    async def _fetch_labels(self, round_number: int, session: Session, url: str) -> bool:
+        previous = self._read_stored_labels(round_number - 1)
+        base = None if previous is None else previous.labels
+        self._labels.accept_labels(await fetch_old_labels(session, url, round_number, base))
+        self.lost_label_rounds.discard(round_number)
+        return True
+
+    async def _fetch_participation(self, round_number: int, session: Session, url: str) -> bool:
+        certificate = await fetch_old_result(session, url, round_number)
+        await Confirmer(session).confirm_result(url, certificate)
+        return True
+
+    async def _watch_network(self) -> None:
+        async def watch_server(session: Session, url: str) -> bool:
+            try:
+                await self._watch.await_status(session, url)
+            except ServerError as error:
+                if error.code == "not_registered":
+                    self._status = None
+                    self._request_visit(is_registered=False)
+                raise
+            return True
+
+        while True:
+            try:
+                await self.try_servers(watch_server, math.inf)
+            except RefusedError:
+                self._request_visit(is_registered=False)  # the visit learns the same refusal
+                await self._platform.sleep(RETRY_DELAY_SECONDS)
+
+    def _handle_status(self, status: Status) -> None:
+        is_open = status.last_decided_round == self.last_decided_round
+        if self._is_behind() or (is_open and status.attempt > self._attempt):
+            self._request_visit()
+        self._platform.notify_progress()
+
+    def _request_visit(self, is_registered: bool = True) -> None:
+        self.state.is_registered &= is_registered
+        if not (self._is_visiting or self._is_visit_due):
+            self._platform.start_task(self._run_visits())
+        self._is_visit_due = True
+
+    async def _run_visits(self) -> None:
+        self._is_visiting = True
+        while self._is_visit_due:
+            self._is_visit_due, outcome = False, None
+            _, ticket, _, task = self._credentials
+            visit = Visit(
+                self._create_session(math.inf),
+                ticket,
+                task,
+                backlog=1,
+                status=self._find_current_status(),
+                accept_status=self._accept_status,
+            )
+            try:
+                outcome, self.refusal = await visit.run_steps(), None
+            except RefusedError as error:
+                self.refusal = error
+            self.is_enrolling = outcome is Outcome.ENROLLING or not self.state.is_registered
+            self._platform.notify_progress()
+            if outcome in (None, Outcome.FORKED) or self.is_enrolling:
+                self._is_visit_due = True
+                await self._platform.sleep(RETRY_DELAY_SECONDS)
+            elif self._is_behind():
+                self._is_visit_due = True
+                await self._platform.sleep(LAG_DELAY_SECONDS)
+        self._is_visiting = False
+        self._platform.notify_progress()
+
+    def _is_behind(self) -> bool:
+        """Return whether the watched server, or the proof of freshness, shows a later result."""
+        rounds = [(0, 0)]
+        if (status := self._watch.status) is not None:
+            rounds.append((status.last_final_round, status.last_decided_round))
+        if (proof := self._watch.freshness) is not None and not self._was_ready:
+            rounds.append((proof.round_number - 1, proof.round_number - (not proof.is_decided)))
+        return max(rounds) > (self.state.last_final_round, self.last_decided_round)
+
+    def _find_current_status(self) -> Status | None:
+        """Return the status that the watched server would send, if a new vote is all the work."""
+        vote, status = self.state.vote, self._watch.status
+        return status if vote and not vote.is_sent and status == self._status else None
+
+    def _accept_status(self, status: Status) -> None:
+        old = self._status
+        is_same_round = old is not None and old.last_decided_round == status.last_decided_round
+        if not (old is not None and is_same_round and old.attempt > status.attempt):
+            self._status = status
+        self._platform.notify_progress()

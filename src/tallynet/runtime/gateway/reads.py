@@ -1,0 +1,72 @@
+"""Answers the `Read` of a phone from this server's HTTP API."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.roles.gateway.answers import RefusalError
+from tallynet.runtime.api.application import list_routes
+from tallynet.runtime.api.exchange import ApiError, Request
+from tallynet.runtime.api.router import RouteTable
+from tallynet.runtime.driver import Driver
+from tallynet.runtime.tasks import start_background_task
+from tallynet.voter_protocol.bodies import Response
+from tallynet.voter_protocol.statements import Read
+
+READ_PATHS = (
+    "/v1/status",
+    "/v1/rounds/{round}",
+    "/v1/rounds/{round}/tally",
+    "/v1/decisions/{height}",
+    "/v1/members",
+    "/v1/attendance",
+)
+MAX_READ_COUNT = 256  # in progress
+MAX_LARGE_READ_COUNT = 4  # of tallies and of the members, which grow with the fleet
+
+
+class PhoneReads:
+    def __init__(self, driver: Driver) -> None:
+        self._table = RouteTable(route for route in list_routes(driver) if route.path in READ_PATHS)
+        self._tasks: dict[asyncio.Task[None], bool] = {}  # with whether the answer is large
+
+    def handle_read(self, read: Read, send_response: Callable[[Response, bytes], None]) -> None:
+        try:
+            request = _build_request(read)
+        except ApiError as error:
+            raise RefusalError("invalid_request", str(error)) from error
+        is_large = request.path.endswith(("/tally", "/members"))
+        is_full = is_large and sum(self._tasks.values()) >= MAX_LARGE_READ_COUNT
+        if is_full or len(self._tasks) >= MAX_READ_COUNT:
+            raise RefusalError("overloaded", "too many reads of phones are in progress")
+        task = start_background_task(self._answer_request(request, send_response))
+        self._tasks[task] = is_large
+        task.add_done_callback(self._tasks.pop)
+
+    def cancel_reads(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    async def _answer_request(
+        self, request: Request, send_response: Callable[[Response, bytes], None]
+    ) -> None:
+        try:
+            response = await self._table.handle_request(request)
+        except ApiError as error:
+            response = error.build_response()
+        send_response(Response(response.status, response.content_type), bytes(response.body))
+
+
+def _build_request(read: Read) -> Request:
+    """The phone repeats a request that has to wait, and can use only its own permissions."""
+
+    async def read_body() -> bytes:
+        return b""
+
+    request = Request(b"GET", read.target.encode(), (), read_body, {}, lambda _: asyncio.sleep(0))
+    request.query.pop("timeout", None)
+    with contextlib.suppress(ValueError):  # the route reports it
+        if TallyPermission.parse_text(request.query.get("permission", "")).reader != read.voter:
+            del request.query["permission"]
+    return request
