@@ -41,3 +41,14 @@ No running server became `MISSING` in either run. In one run of 250 real peers, 
   [hang-133](../bugs/hang-133-slow-round-of-a-bare-quorum.md). Such peers now get the short timeout, but only if they are a fifth of the fleet: in `live_fleet`, most absent peers are back, and a slow handshake must not cost them a role.
 - **Absent peers started new outages,** whenever repair looked for them. They no longer count.
 - **A test of redirections failed,** since the leader found a partition 3 s earlier. It sent one request less during it, and every second request moves fragments. The count now restarts when holders return.
+- **The decision after an outage listed dead peers as reachable.** A leader watched only its holders and its missing voters, so a voter that fell silent after its admission
+  could become a leader or a delegate. On 300 real peers, round 3 then took 12.9 s. During an outage a leader now watches all its voters. It also shares its view after the close,
+  since each substitute otherwise finds the silent sources of its slices alone. Simulated seconds until the decision is chosen, rounds 1 to 3 on a later commit: seed 2 went from
+  11.6, 19.1, 5.7 to 11.2, 17.6, 8.5, and seed 3 from 12.8, 18.3, 8.3 to 12.8, 17.9, 5.7. In the slow round 3 that remains, one voter uploaded to a dead delegate first.
+
+## What remains
+
+- The first finding takes 3 s, of which 2 s are the ping interval. Taking unanswered receipt requests as pings would save about 0.5 s (calculated), and would test for an outage
+  in every batch of every round, under the highest load. A ping to all holders 0.5 s after the close would save 1.4 s in round 1, at the same risk. Neither was built.
+- Each silent peer that is first needed later still costs 1 s: a dead leader, then its cell's holders, then a substitute.
+- A thin voter whose delegate is lost uploads its 94 KB again, which takes 3.2 s. The simulator also charges the whole first upload to a silent peer, which TCP would not send.

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from tallynet.protocol.environment.marks import Mark
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     SUSPICION_SECONDS,
@@ -62,3 +63,22 @@ def test_cell_waits_for_the_votes_of_a_group_whose_outage_is_shorter_than_the_pi
     submit_votes(simulation, silent)
 
     assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == 40
+
+
+def test_decision_after_an_outage_lists_the_admitted_voters_that_hold_nothing_as_absent():
+    members = [build_member(index, 256 if index >= 40 else 5_000) for index in range(50)]
+    simulation = start_network(members, FIXED_RATES, holders_per_cell=40)
+    epoch = simulation.chain.epoch
+    (cell,) = epoch.layout.cells
+    proposer = get_status(simulation, 0).proposer
+    leaders = [proposer, *cell.list_connected_leaders(epoch.height)]
+    holders = [peer for peer in cell.holders if peer not in leaders][-12:]
+    silent = sorted([*holders, *cell.other_voters[:2]])
+    admit_votes(simulation, silent)
+    simulation.cut_off_peers(silent)
+    for peer in sorted(set(range(50)) - set(silent)):  # the voting never stalls
+        submit_votes(simulation, [peer])
+        simulation.scheduler.advance_time(0.3)
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+
+    assert list(simulation.chain.epoch.layout.absent) == silent

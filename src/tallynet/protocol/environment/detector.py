@@ -106,6 +106,11 @@ class FailureDetector:
         return self._table.overdue
 
     @property
+    def has_outage(self) -> bool:
+        """Whether many servers have just fallen silent, so that any other peer may have too."""
+        return self._outage.is_active
+
+    @property
     def missing(self) -> PeerSet:
         """The suspected peers for which only the short timeout of an outage has passed."""
         return self._table.missing
@@ -449,15 +454,14 @@ class FailureDetector:
 
     def _check_survival(self, peer: int, watch: _Watch) -> None:
         """Ping `peer` unless it has survived the outage, and has been told of it."""
-        if not self._is_prompt(peer):
-            return
         health, start_time = self._table.ensure_record(peer), self._outage.start_time
         is_unheard = health.heard_time < start_time
         is_untold = self._outage.is_active and health.outage_time < start_time
         if is_untold or (is_unheard and not watch.ping_count):
             health.outage_time = start_time
             self._ping_watched_peer(peer, watch)
-        if is_unheard and self._clock.check_deadline(self._compute_outage_deadline(peer, watch)):
+        is_tried = is_unheard and self._is_prompt(peer)
+        if is_tried and self._clock.check_deadline(self._compute_outage_deadline(peer, watch)):
             self._apply_event(peer, HealthEvent.OUTAGE_TIMEOUT, Mark.PEER_MISSING)
 
     def _check_path(self, peer: int, has_connection_failed: bool = False) -> None:

@@ -262,6 +262,9 @@ class CellLeader:
             self._presence.request_leases(missing, self._list_pending_voters(), self._voting_time)
         self._announce_progress()
         if self._get_committed()[1]:
+            # Otherwise each substitute would find the silent sources of its slices by itself.
+            if self._detector.has_outage and self._presence.has_view_changed:
+                self._presence.share_view(self._cell.voters)
             return
         self._log.check_timeouts()
         proposed, is_blocked = self._log.proposed, self._log.is_blocked

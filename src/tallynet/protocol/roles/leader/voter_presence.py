@@ -77,7 +77,7 @@ class VoterPresence:
         self._update_dial_deadline()
         detector.ping_peers(missing & self._unlisted)
         watched = cell.rule.members | (self.acceptors & detector.suspected)
-        if is_stalled:
+        if is_stalled or detector.has_outage:  # the next layout must not give them roles
             watched = self.acceptors
         spare_percent = 100 - self._settings.quorum_percent
         if is_stalled or 100 * len(missing) <= spare_percent * len(self.acceptors):
