@@ -9,7 +9,7 @@ from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.blobs import BlobReply, BlobRequest, StoreBlob
 from tallynet.protocol.messages.relay import RelayReply
-from tallynet.protocol.messages.tallying import TaskResult
+from tallynet.protocol.messages.tallying import RestoreRequest, TaskResult
 from tallynet.protocol.placement import task_graph
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.simulation.link import LinkClass
@@ -18,8 +18,10 @@ from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 from tests.simulation.support import (
     FIXED_RATES,
+    PROBE_COUNT,
     TIMEOUT_SECONDS,
     count_sent_messages,
+    get_status,
     read_tally,
     run_round,
     start_network,
@@ -179,6 +181,20 @@ def test_fold_that_misses_no_keeper_leaves_nothing_to_fetch():
     wait_for_sums(simulation)
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     assert counts[StoreBlob] and not counts[BlobRequest]
+
+
+def test_standby_stores_the_part_of_a_lost_executor_without_a_rebuild():
+    simulation = start_network(30, FIXED_RATES, holders_per_cell=10)
+    epoch = simulation.chain.epoch
+    run_round(simulation, range(30))
+    edges = epoch.graph.list_tally_edges(0, PROBE_COUNT)
+    owners = {next(epoch.graph.iterate_executors(edge.task, epoch.height)) for edge in edges}
+    simulation.stop_peers([lost := min(owners - {get_status(simulation, 0).proposer})])
+    counts = count_sent_messages(simulation)
+    simulation.scheduler.advance_time(10)
+
+    assert not counts[RestoreRequest]
+    assert run_round(simulation, set(range(30)) - {lost}).decision.stored
 
 
 @pytest.fixture

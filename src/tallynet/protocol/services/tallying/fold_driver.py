@@ -168,11 +168,8 @@ class FoldDriver:
         epoch, timing = self._history.epoch, self._timing
         if epoch.layout.leaving or epoch.height > epoch.round_height:
             return True
-        deadline = min(
-            self._height_time + timing.job_timeout_seconds,
-            self._blobs.gate.get_final_time(round_number) + timing.repair_delay_seconds / 2,
-        )
-        return self._clock.now >= deadline
+        final_time = self._blobs.gate.get_final_time(round_number)
+        return self._clock.now >= final_time + timing.job_timeout_seconds
 
     def _run_fold(self, height: int, is_substitute_allowed: bool) -> bool:
         """Return whether its sum is stored."""

@@ -4,6 +4,8 @@ An executor that cannot reach the sources of an input, although others may, *ref
 its consumer turns to the next executor.
 """
 
+from itertools import islice
+
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.tally_plan import TallyPlan
 from tallynet.protocol.environment.detector import FailureDetector
@@ -58,7 +60,7 @@ class InputRequester:
                 return
             job.executors[key] = executor
         else:
-            executor = self._plan.get_owner(edge.task)
+            executor = self._select_without_rebuild(edge)
             if (substitute := job.executors.pop(key, executor)) != executor:
                 self.send_request(job, edge, substitute)  # it stops
         send_time = job.demand_start + is_streamed * self._detector.hedge_timeout_seconds
@@ -113,6 +115,12 @@ class InputRequester:
                 heights = (self._store.current_height, self._epoch.height)
                 refusal = TaskRefusal(*heights, edge, self._plan.batch_checksum)
                 self._outbox.send_message(peer, refusal)
+
+    def _select_without_rebuild(self, edge: Edge) -> int:
+        """A fold also uses what a standby has counted in the round, or can count from its disk."""
+        executors = list(islice(self._plan.iterate_executors(edge.task), 1 + self._plan.is_final))
+        selected = self._detector.select_peer(executors) if self._plan.is_final else None
+        return executors[0] if selected is None else selected
 
     def _is_own_input(self, job: Job, edge: Edge) -> bool:
         """A STORE task runs where its first input is, which then does not travel."""

@@ -219,10 +219,11 @@ class TaskRunner:
             raise RemoteProtocolError(f"row_offset is {row_offset}; {edge} has no such row")
         if not request.allows_speculation:
             self.end_speculation()
+        is_new = edge.task not in self._jobs
         job, job_id = self._get_job(edge.task), 0 if request.allows_speculation else request.job_id
         job.subscribers[sender, edge] = Subscription(job_id, row_offset)
         # A fold that waits for its executors must not hold back a read of the same tasks.
-        is_read = not self._is_current and self._clock.now < job.demand_expiry
+        is_read = not (self._is_current or is_new) and self._clock.now < job.demand_expiry
         job.is_substitute_allowed = request.is_substitute_allowed or (
             is_read and job.is_substitute_allowed
         )
