@@ -88,10 +88,6 @@ class Keepers:
         keeper_count, share_size = _plan_group(len(self.servers), self._loss)
         return _assign_indices(self.ranking[:keeper_count], share_size, {})
 
-    @property
-    def groups(self) -> list[Shares]:
-        return [self.shares]
-
     def assign_shares(self, is_available: Callable[[int], bool]) -> Shares:
         """Return the shares of the available keepers, and of a substitute for each other one.
 

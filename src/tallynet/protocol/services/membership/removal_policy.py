@@ -174,8 +174,8 @@ class RemovalPolicy:
         """As many may be missing as holders when a vote is admitted: none of 11, or 8 of 96."""
         groups = [self._keepers, self._keepers & self._epoch.layout.repairers]
         if self._epoch.layout.leaving and self._history.recorded_sums:
-            shares = get_current_keepers(self._history).groups
-            groups += [self._keepers & PeerSet.from_indices(item) for item in shares]
+            shares = get_current_keepers(self._history).shares
+            groups.append(self._keepers & PeerSet.from_indices(shares))
         return bool(self._keepers) and all(
             len(peers & group) >= count_required_fragments(len(group)) for group in groups
         )
