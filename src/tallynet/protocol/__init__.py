@@ -5,6 +5,7 @@ service; they meet through messages, which dispatcher.py passes to their handler
 
 - driver: the loop over effects and timers, which the runtime and the simulator share.
 - peer, client_requests: the events and the client's requests. Only these advance the clock.
+- inbox: the handlers of the messages that belong to no attempt.
 - attempt_sequence: the step from one height to the next.
 - labelless_attempt, diagnosis, dispatcher, attempt, authorization: the construction of the roles,
   dispatch, and who may send each message.

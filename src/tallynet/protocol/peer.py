@@ -23,7 +23,6 @@ from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.transfer_gate import TransferGate
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.coordination.peer_services import PeerServices
-from tallynet.protocol.dispatcher import ANSWERED_STALE_TYPES, Dispatcher, Handlers
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.detector import FailureDetector
@@ -34,25 +33,22 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.outbox import PeerOutbox
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Removal
+from tallynet.protocol.inbox import Inbox
 from tallynet.protocol.interface import (
     Effects,
     StorageReader,
 )
-from tallynet.protocol.messages.base import AttemptMessage, Message
+from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.history import (
     Decided,
-    FreshnessReply,
     FreshnessRequest,
-    HistoryPage,
     HistoryRequest,
-    LabelsReply,
     LabelsRequest,
 )
-from tallynet.protocol.messages.links import Ping, Pong
-from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
+from tallynet.protocol.messages.links import Ping
+from tallynet.protocol.messages.membership import JoinRequest
 from tallynet.protocol.messages.monitoring import (
     Heartbeat,
-    HeartbeatReply,
 )
 from tallynet.protocol.placement.delegation import estimate_fragment_seconds
 from tallynet.protocol.records.decision import Decision
@@ -246,33 +242,20 @@ class Peer:
             lambda: self._dispatcher.dispatch_early_messages(),
             retained_label_count,
         )
-        handlers: Handlers = {
-            **(self.gateway.handlers if self.gateway else IGNORING_HANDLERS),
-            Ping: self._detector.handle_ping,
-            Pong: self._handle_pong,
-            Heartbeat: self._handle_heartbeat,
-            HeartbeatReply: self._handle_heartbeat_reply,
-            Decided: self._sequence.handle_decided,
-            HistoryRequest: self._handle_history_request,
-            HistoryPage: self._verifier.guard_handler(
-                self._catch_up.handle_page, self._catch_up.list_claims
-            ),
-            LabelsRequest: self._repair.handle_labels_request,
-            LabelsReply: self._labels.handle_reply,
-            FreshnessReply: self._handle_freshness_reply,
-            JoinRequest: self._handle_join_request,
-            RemovalReply: self._handle_removal_reply,
-            **self._blobs.handlers,
-        }
-        self._dispatcher = Dispatcher(
-            environment,
-            history,
+        gateway_handlers = self.gateway.handlers if self.gateway else IGNORING_HANDLERS
+        self._inbox = Inbox(
+            services,
+            self._sequence,
             self._authorizer,
             self._conflicts,
-            handlers,
+            self._catch_up,
+            self._sources,
+            self._membership,
+            self._meter,
             self._height_states.handle_message,
-            self._sequence.get_attempt_handlers,
+            gateway_handlers | self._blobs.handlers,
         )
+        self._dispatcher = self._inbox.dispatcher
         self.requests = ClientRequests(
             self._identity,
             self._clock,
@@ -300,18 +283,8 @@ class Peer:
 
     def handle_message(self, sender: int, message: Message, now: float) -> None:
         self._clock.advance_time(now)
-        if self.registry.is_phone(sender):  # the handshake refuses it too; it must use a gateway
-            return
-        if self._is_write_stalled or not self._conflicts.check_message(sender, message):
-            return
-        self._detector.handle_message(sender, message)
-        if self._sequence.postponed is not None and self._handle_during_step(sender, message):
-            return
-        self._dispatcher.dispatch_message(sender, message)
-        if message.height > self._history.height:
-            self._sources.handle_higher_height(
-                sender, message.height, self._get_fetch_delay(message)
-            )
+        if not self._is_write_stalled:
+            self._inbox.handle_message(sender, message)
 
     def handle_connection_failure(self, peer: int, now: float, is_refused: bool = False) -> None:
         """`is_refused`: the host of `peer` has answered a dial, and no process listens there."""
@@ -517,71 +490,6 @@ class Peer:
     @property
     def _is_write_stalled(self) -> bool:
         return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
-
-    # Messages
-
-    def _handle_during_step(self, sender: int, message: Message) -> bool:
-        """Complete the postponed step and return False, unless `message` does not need that."""
-        height, kind = self._history.height, type(message)
-        if kind in (Ping, Pong, Decided) and message.height <= height + 1:
-            # A `Pong` of the old height would hide the decision from a peer that waits for it.
-            if kind is Ping and message.height <= height:
-                self._sequence.send_decided(sender)
-            self._dispatcher.dispatch_message(sender, message)
-            return True
-        if (
-            isinstance(message, AttemptMessage)
-            and message.height <= height
-            and kind not in ANSWERED_STALE_TYPES
-        ):
-            return True
-        self._sequence.complete_step()
-        return not self._conflicts.check_message(sender, message)
-
-    def _handle_pong(self, sender: int, pong: Pong) -> None:
-        if pong.request_id is None:
-            self._detector.end_round_trip(sender)
-        else:
-            self._meter.handle_reply(sender, pong.request_id)
-
-    def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
-        is_voting = self._attempt is not None and self._attempt.is_voting
-        explain_quorum = self._attempt.explain_quorum if self._attempt else lambda: ""
-        self._heartbeats.handle_heartbeat(sender, heartbeat, is_voting, explain_quorum)
-
-    def _handle_heartbeat_reply(self, sender: int, reply: HeartbeatReply) -> None:
-        self._heartbeats.handle_reply(sender, reply)
-        if self._attempt is not None and reply.height == self._history.height:
-            self._attempt.handle_heartbeat_reply(reply.is_voting)
-
-    def _handle_history_request(self, sender: int, request: HistoryRequest) -> None:
-        if self.is_diverged:  # a peer from before the fork must not follow this side
-            self._outbox.send_message(sender, HistoryPage(self._history.height, [], None))
-        else:
-            self._catch_up.handle_request(sender, request)
-
-    def _handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
-        self._freshness.handle_freshness_reply(reply)
-        self._finality.handle_freshness_reply(reply)
-        self._forwarder.handle_reply(reply)
-
-    def _handle_join_request(self, sender: int, request: JoinRequest) -> None:
-        self._membership.handle_join_request(sender, request)
-        self._outbox.send_message(sender, Pong(self._history.height))
-
-    def _handle_removal_reply(self, sender: int, reply: RemovalReply) -> None:
-        if reply.level is None:
-            self._membership.handle_removal_reply(sender, reply)
-        elif self._attempt is not None:
-            self._attempt.change_forwarder.handle_reply(reply)
-
-    def _get_fetch_delay(self, message: Message) -> float:
-        """Return how long to wait for the relay tree, which normally brings the next decision."""
-        if not self.is_ready or message.height > self._history.height + 1:
-            return 0
-        if isinstance(message, Decided):  # a transfer in progress postpones the fetch
-            return 0
-        return self._detector.hedge_timeout_seconds
 
     def _get_history_source(self) -> int | None:
         """Return the peer whose later decisions this one is fetching, or has yet to fetch."""
