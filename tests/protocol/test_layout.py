@@ -200,6 +200,16 @@ def test_every_holder_with_a_free_uplink_relays_if_servers_are_scarce(absent_cou
     assert sum(map(bool, copies_per_mbit)) >= 32 and max(copies_per_mbit) <= 14
 
 
+def test_relay_tree_has_the_acceptors_and_no_phone():
+    members = [
+        build_member(i, accepts_inbound=i < 9, is_intermittent=i >= 12) for i in range(5_000)
+    ]
+    layout = build_layout(Registry(tuple(members)), absent_at_rebalance=[0, 11])
+
+    assert set(layout.ranked[: layout.tree.node_count]) == set(range(12))
+    assert layout.tree.inner_count == 1
+
+
 def test_fanout_grows_until_every_relay_is_fast():
     members = [
         Member(i, b"", "", 0, UPLINKS_KBPS[i % 10], 0, "", i % 50 < 20) for i in range(1_000)

@@ -1,6 +1,6 @@
 """With intermittent peers, a round is final only once a majority of all peers has its result."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 
 import pytest
 
@@ -10,6 +10,7 @@ from tallynet.protocol.messages.history import ConfirmationReply, ConfirmationRe
 from tallynet.protocol.replication.finality import Finality
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
+from tallynet.simulation.server_lists import parse_server_url
 from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import (
     FIXED_RATES,
@@ -41,6 +42,18 @@ def decide_round(simulation, server_count=SERVERS.stop):
     run_round(simulation, range(server_count))
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
     return simulation
+
+
+def prefer_gateway(simulation, phones, server):
+    """Each new process of `phones` tries `server` first."""
+
+    def set_hint(process):
+        if process.index in phones:
+            phone = process.phone.phone
+            urls = [entry.url for entry in phone.state.server_list.servers]
+            phone.hints.last_url = next(u for u in urls if parse_server_url(u) == server)
+
+    simulation.hooks.on_start.append(set_hint)
 
 
 def visit_until_ready(simulation, phones):
@@ -123,12 +136,11 @@ def test_confirmations_survive_a_join():
     assert list_final_rounds(simulation) == {1}
 
 
-def test_phone_whose_parent_reaches_no_server_is_ready_only_with_the_final_round():
+def test_phone_whose_gateway_reaches_no_server_is_ready_only_with_the_final_round():
     simulation = decide_round(start_fleet())
-    layout = simulation.chain.epoch.layout
-    parent = layout.ranked[layout.tree.get_parent_node(layout.get_node(PHONES[-1]))]
-    others = PeerSet.from_indices(set(range(PHONES[-1])) - {parent})
-    simulation.network.cuts.append(Cut(PeerSet.from_indices([parent]), others))
+    prefer_gateway(simulation, PHONES[-1:], gateway := simulation.chain.epoch.layout.ranked[0])
+    others = PeerSet.from_indices(set(range(PHONES[-1])) - {gateway})
+    simulation.network.cuts.append(Cut(PeerSet.from_indices([gateway]), others))
     visit_until_ready(simulation, PHONES[:4])
     assert list_final_rounds(simulation) == {0, 1}
 
@@ -251,12 +263,9 @@ def test_confirmations_do_not_stay_on_a_relay_that_reaches_no_other_server():
     admit_votes(simulation, phones[:5])
     simulation.stop_peers(phones)
     run_round(simulation, servers)
-    layout, status = simulation.chain.epoch.layout, get_status(simulation, 0)
-    parents = Counter(
-        layout.ranked[layout.tree.get_parent_node(layout.get_node(p))] for p in phones
-    )
-    ((relay, child_count),) = parents.most_common(1)
-    assert child_count > 4 and relay not in (status.proposer, status.cell_leader)
+    status = get_status(simulation, 0)
+    relay = min(set(servers) - {status.proposer, status.cell_leader})
+    prefer_gateway(simulation, phones, relay)
     others = PeerSet.from_indices(set(servers) - {relay})
     relays = PeerSet.from_indices([relay])
     simulation.network.cuts += [Cut(relays, others), Cut(others, relays)]
@@ -356,12 +365,9 @@ def test_servers_that_reach_only_phones_learn_that_a_round_is_final(server_count
 @pytest.mark.parametrize("is_proposer_cut", [False, True])
 def test_confirmations_do_not_stay_on_a_leader_that_reaches_no_quorum(is_proposer_cut):
     simulation, phones = decide_round(start_fleet(25, 7), 7), range(7, 25)
-    layout, status = simulation.chain.epoch.layout, get_status(simulation, 0)
-    parents = {p: layout.ranked[layout.tree.get_parent_node(layout.get_node(p))] for p in phones}
-    visitors = [phone for phone in phones if parents[phone] == status.cell_leader]
-    assert len(visitors) >= 5
-    others = [phone for phone in phones if phone not in visitors]
-    visit_until_ready(simulation, others[: 8 - len(visitors)])  # the round needs 8 phones
+    status, visitors = get_status(simulation, 0), phones[2:8]
+    prefer_gateway(simulation, visitors, status.cell_leader)
+    visit_until_ready(simulation, phones[:2])  # the round needs 8 phones
     isolated = {status.cell_leader, status.proposer} if is_proposer_cut else {status.cell_leader}
     cut_both_ways(simulation, isolated, connected := set(range(7)) - isolated)
 

@@ -177,12 +177,12 @@ class Sender:
         return is_named or self.is_cell_leader(message)
 
     def serves_node(self, message: relay.RelayReply) -> bool:
-        nodes = range(len(self._layout.ranked))
+        nodes = range(self._layout.tree.node_count)
         return message.node in nodes and self._serves(message.node, message)
 
     def serves_parent_node(self, message: relay.RelayRequest | relay.RelayChunk) -> bool:
         """A server can also take the place of a child, and so reach its grandchildren."""
-        if message.node >= len(self._layout.ranked):
+        if message.node >= self._layout.tree.node_count:
             return False
         parent = self._layout.tree.get_parent_node(message.node)
         return self._serves(parent, message) or (

@@ -33,11 +33,12 @@ def plan_relay_tree(
     """
     planned = _round_rates(placement.list_rates(placement.ranked_ordinals[: len(owners)]))
     actual = _round_rates(placement.list_rates(owners))
-    count, worker_count = placement.relay_count, placement.worker_count
+    node_count, worker_count = len(placement.registry.acceptors), placement.worker_count
+    count = min(placement.relay_count, (node_count - 1) // settings.relay_fanout)
     first_proposer = max(0, worker_count - PROPOSER_COUNT)
     root_kbps = int(planned[first_proposer:worker_count].mean())
-    if count and placement.relay_fanout > MAX_FANOUT_FACTOR * settings.relay_fanout:
-        is_idle = len(placement.ranked_ordinals) * planned < MIN_CHILD_COUNT * planned.sum()
+    if count and node_count > MAX_FANOUT_FACTOR * settings.relay_fanout * (count + 1):
+        is_idle = node_count * planned < MIN_CHILD_COUNT * planned.sum()
         is_idle[first_proposer:worker_count] = True
         is_idle[len(owners) - placement.cell_count * placement.leader_count :] = True
         is_idle[:count] = False
@@ -45,7 +46,7 @@ def plan_relay_tree(
         actual[count:][~is_available[owners[count:]]] = _IDLE_KBPS
         count = 1 + int(np.flatnonzero(~is_idle)[-1])
     return _build_tree(
-        len(placement.ranked_ordinals),
+        node_count,
         min(placement.relay_fanout, MAX_ROOT_FANOUT_FACTOR * settings.relay_fanout),
         root_kbps,
         tuple(planned[:count].tolist()),

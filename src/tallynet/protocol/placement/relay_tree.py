@@ -1,4 +1,4 @@
-"""The edges of the relay tree. Its nodes are the positions of `Layout.ranked`.
+"""The edges of the relay tree. Its nodes are the acceptors' positions in `Layout.ranked`.
 
 The first nodes are *inner* ones, in levels. Each sender gets children in proportion to its uplink
 rate, so that all finish sending a proposal at about the same time. The children are assigned in

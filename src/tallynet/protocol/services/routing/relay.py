@@ -55,7 +55,6 @@ class Relay:
         self._detector = detector
         self._height = epoch.height
         self._layout = epoch.layout
-        self._acceptors = epoch.registry.acceptors
         self._acceptor = acceptor
         self._build_evidence = build_evidence
         self._servers = RelayServers(environment, detector, epoch)
@@ -120,7 +119,8 @@ class Relay:
         if root is None or not root.is_accept:
             return NO_PEERS
         is_responder = root.reply.responders.members.build_mask(self._layout.placement.index_limit)
-        return self._layout.tree.find_silent_nodes(is_responder[self._layout.ranked])
+        tree = self._layout.tree
+        return tree.find_silent_nodes(is_responder[self._layout.ranked[: tree.node_count]])
 
     def get_idle_deadline(self) -> float:
         """Return when the decision is overdue, if the start of a proposal has arrived."""
@@ -286,8 +286,7 @@ class Relay:
         suspicions: PeerSet,
         send_reply: Callable[[RelayReply], None],
     ) -> None:
-        children = self._layout.tree.get_child_nodes(node)
-        pending_nodes = {n for n in children if self._layout.ranked[n] in self._acceptors}
+        pending_nodes = set(self._layout.tree.get_child_nodes(node))
         if node in self._broadcasts:
             self._broadcasts[node].is_ended = True
         broadcast = self._broadcasts[node] = Broadcast(
@@ -355,8 +354,7 @@ class Relay:
         for child in sorted(broadcast.pending_nodes - {broadcast.node}):
             server = self._servers.select_server(broadcast, child)
             if server is None:
-                owner = PeerSet.from_indices([self._layout.ranked[child]])
-                broadcast.unreachable |= owner & self._acceptors
+                broadcast.unreachable |= PeerSet.from_indices([self._layout.ranked[child]])
                 self._merge_reply(broadcast, child, broadcast.reply, is_complete=True)
             elif broadcast.retries.should_transmit(child, server, delay):
                 if broadcast.servers.get(child) != server:

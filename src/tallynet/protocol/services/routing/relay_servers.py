@@ -28,7 +28,6 @@ class RelayServers:
         self._chunk_bytes = environment.identity.settings.relay_chunk_bytes
         self._detector = detector
         self._layout = epoch.layout
-        self._acceptors = epoch.registry.acceptors
 
     def probe_children(self, node: int, start_time: float) -> None:
         """Find out which inner nodes below `node` will need a substitute."""
@@ -90,7 +89,7 @@ class RelayServers:
 
     def _collect_child_acceptors(self, node: int) -> PeerSet:
         peers = (self._layout.ranked[child] for child in self._layout.tree.get_child_nodes(node))
-        return PeerSet.from_indices(peers) & self._acceptors
+        return PeerSet.from_indices(peers)
 
     def _are_dialable(self, peers: PeerSet) -> bool:
         return all(peer in self._layout.placement.servers for peer in peers)
