@@ -65,7 +65,8 @@ TYPES_BY_ROLES = [
     (CELL, "AdmitRequest Upload UploadBase"),
     (
         HOLDERS,
-        "StoreFragments DispersalRequest UploadRequest Receipts Admission LateVoteNotice"
+        "StoreFragments DispersalRequest UploadRequest Receipts Admission"
+        " LateVoteNotice OffloadedVote"
         " CellRequest CellClosed CellReply"
         " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal CountIncrement"
         " FragmentsRequest RestoreRequest TaskResult",

@@ -28,6 +28,7 @@ def disperse_vote(uplink_kbps, slice_bytes, vote_count=1):
         UploadBases(parts.environment, parts.history),
         lambda *_: None,
         lambda: True,
+        lambda: True,
     )
     for voter in range(vote_count):
         disperser.disperse_vote(voter, bytes(8), [bytes(slice_bytes)] * cell.slice_count)

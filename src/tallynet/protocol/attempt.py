@@ -28,6 +28,7 @@ from tallynet.protocol.messages.dispersal import (
     LateVoteNotice,
     LeaseRenewal,
     LeaseRequest,
+    OffloadedVote,
     ReceiptRequest,
     Receipts,
     RoundStatus,
@@ -139,6 +140,7 @@ class Attempt:
             bases,
             height_state.reconstruction.add_vote,
             lambda: self.holder.needs_replicas,
+            lambda: self.holder.is_voting_ending,
         )
         late_delegates = LateDelegates(
             environment, detector, disk, history, services.labels, cell, height_state.codec, bases
@@ -287,6 +289,7 @@ class Attempt:
             Admission: self.voter.handle_admission,
             SlotFree: self.voter.handle_free_slot,
             Upload: cell_routing.handle_upload,
+            OffloadedVote: self._disperser.handle_offloaded_vote,
             UploadBase: self._disperser.handle_base,
             LateVoteNotice: late_delegates.handle_notice,
             PhoneAdmitRequest: self.cell_leader.handle_phone_request,

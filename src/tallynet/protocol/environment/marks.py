@@ -25,6 +25,7 @@ class Mark(enum.Enum):
     DELTA_UPLOAD_DECODED = enum.auto()
     BASE_SENT_AHEAD = enum.auto()
     SHARE_TAKEN_OVER = enum.auto()
+    VOTE_OFFLOADED = enum.auto()
     LAST_VOTE_HEDGED = enum.auto()
     VOTE_DISPLACED = enum.auto()
     FRAGMENT_SENT_AGAIN = enum.auto()

@@ -95,6 +95,14 @@ class Upload(AttemptMessage, tag=13):
         return sum(map(len, self.slices))
 
 
+class OffloadedVote(AttemptMessage, tag=132):
+    """A vote as one slice, from its delegate. The receiver disperses it unless it is busy."""
+
+    voter: PeerIndex
+    vote_id: NewVoteId
+    payload: bytes
+
+
 class UploadRequest(AttemptMessage, tag=14):
     """The sender was asked to disperse a vote that it does not have."""
 

@@ -24,6 +24,7 @@ from tallynet.protocol.placement.layout import (
     get_proposer_offset,
 )
 from tallynet.protocol.placement.placement import (
+    LOW_BANDWIDTH_KBPS,
     Placement,
     estimate_upload_seconds,
     has_low_bandwidth,
@@ -35,6 +36,7 @@ MAX_BATCHED_SLICE_BYTES = 1_000
 MAX_REPLICATED_VOTE_BYTES = 48_000
 # A delegate keeps 4 bytes a probe of each voter's last vote, so their number is limited.
 MAX_BASES_PER_HOLDER = 32
+MAX_HELPED_VOTERS_PER_HOLDER = 4  # with more, the slower holders are delegates themselves
 PACKET_OVERHEAD_BYTES = 100
 STANDBY_CHOICE_COUNT = 5  # a standby delegate is the fastest of this many holders
 
@@ -130,6 +132,15 @@ def list_late_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> 
         min_rate *= 2
     holders = (p for p in dict.fromkeys(peers) if p != leader and get_rate(p) >= min_rate)
     return sorted(holders, key=lambda peer: -get_rate(peer).bit_length())[:STANDBY_CHOICE_COUNT]
+
+
+def list_helpers(layout: Layout, cell: Cell, delegate: int) -> list[int]:
+    """Return the holders that have no votes to disperse only because `delegate` is faster."""
+    if len(cell.other_voters) > MAX_HELPED_VOTERS_PER_HOLDER * len(cell.holders):
+        return []
+    get_rate, slower_holders = layout.placement.get_rate, cell.holders[cell.high_bandwidth_count :]
+    max_rate = get_rate(delegate) // 2
+    return [peer for peer in slower_holders if LOW_BANDWIDTH_KBPS <= get_rate(peer) <= max_rate]
 
 
 def count_first_share(

@@ -7,6 +7,9 @@ to be likely.
 
 Two delegates get each late vote. Each sends a share of the fragments, and also the other share
 unless it soon hears from its *partner*. See journal/decisions/late-votes.md.
+
+Early in a long voting, a fast delegate *offloads* votes to slower holders, its *helpers*, and takes
+over in the same way. That lowers the highest upload; see journal/decisions/dispersal.md.
 """
 
 import math
@@ -23,6 +26,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
     Fragment,
+    OffloadedVote,
     Share,
     Upload,
     UploadBase,
@@ -34,6 +38,7 @@ from tallynet.protocol.placement.delegation import (
     get_delegates,
     is_replicated,
     is_worth_batching,
+    list_helpers,
     uses_bases,
 )
 from tallynet.protocol.placement.layout import Cell
@@ -46,6 +51,7 @@ from tallynet.tally.vector import Vector
 
 # A delegate waits this share of its hedge timeout, about one round trip, for its partner to start.
 TAKEOVER_TIMEOUT_SHARE = 1 / 3
+VOTE_QUOTA = 1  # the votes that a delegate disperses itself before it offloads any
 
 
 class _Takeover(NamedTuple):
@@ -85,6 +91,7 @@ class Disperser:
         bases: UploadBases,
         on_vote: Callable[[int, VoteId, list[bytes]], None],
         needs_replicas: Callable[[], bool],
+        is_voting_ending: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -93,6 +100,7 @@ class Disperser:
         self._detector = detector
         self._on_vote = on_vote
         self._needs_replicas = needs_replicas
+        self._is_voting_ending = is_voting_ending
         self._epoch = epoch
         self._cell = cell
         self._codec = codec
@@ -156,6 +164,8 @@ class Disperser:
         self._expected_voters.discard(voter)
         if share is not None:
             self._start_share(dispersal, share)
+        elif vector is not None and (helper := self._select_helper(dispersal)) is not None:
+            self._offload_vote(dispersal, vector, helper)
         else:
             self._batch.append(dispersal)
             if not (self._expected_voters and is_worth_batching(slices)):
@@ -178,8 +188,7 @@ class Disperser:
             if uses_bases(member, self._cell):
                 route = (sender, self._index)
                 self._bases.add_base(route, self._epoch.height, upload.vote_id, vector)
-            # The parity of an intermittent voter's own encoding might not match another one.
-            if member.is_intermittent or upload.base_id or len(slices) != self._cell.slice_count:
+            if upload.base_id or len(slices) != self._cell.slice_count:
                 slices = self._codec.encode_slices(vector, self._cell.slice_count)
         self.disperse_vote(sender, upload.vote_id, slices, vector, share)
 
@@ -188,6 +197,23 @@ class Disperser:
             raise RemoteProtocolError(f"cell {self._cell.index} keeps no base of peer {sender}")
         if (vector := decode_vote(self._codec, [base.payload], base.vote_id)) is not None:
             self._bases.add_previous_vote((sender, self._index), base.vote_id, vector)
+
+    def handle_offloaded_vote(self, delegate: int, message: OffloadedVote) -> None:
+        """A busy helper does nothing, so that `delegate` takes over."""
+        cell, voter, vote_id = self._cell, message.voter, message.vote_id
+        if voter not in cell.voters:
+            raise RemoteProtocolError(f"peer {voter} is no voter of cell {cell.index}")
+        if (
+            not self.is_idle
+            or (vector := decode_vote(self._codec, [message.payload], vote_id)) is None
+        ):
+            return
+        slices = self._codec.encode_slices(vector, cell.slice_count)
+        fragments = build_fragments(self._codec, cell, vote_id, slices, vector)
+        indices = dict.fromkeys([cell.holders.index(delegate), *range(len(fragments))])
+        self._outbox.count_mark(Mark.VOTE_OFFLOADED)
+        self._queue_fragments(Dispersal(voter, vote_id, fragments), indices.keys())
+        self._sender.check_timeouts()
 
     def handle_phone_upload(self, gateway: int, upload: PhoneUpload) -> None:
         voter, vote_id, cell = upload.voter, upload.vote_id, self._cell
@@ -276,6 +302,33 @@ class Disperser:
         delay = TAKEOVER_TIMEOUT_SHARE * self._detector.hedge_timeout_seconds
         time = self._clock.now + delay + share.is_first * lead_seconds
         self._takeovers.append(_Takeover(time, share.partner, dispersal))
+
+    def _select_helper(self, dispersal: Dispersal) -> int | None:
+        """Return a slower holder, if this peer has sent its quota and the voting will last."""
+        cell, timing = self._cell, self._timing
+        is_long = self._clock.now >= self._burst_end_time + timing.pull_delay_seconds
+        is_small = is_replicated(max(map(len, dispersal.fragments)), cell.slice_count)
+        if (
+            len(self._dispersals) <= VOTE_QUOTA
+            or not (is_long and is_small)
+            or self._is_voting_ending()
+        ):
+            return None
+        absent = self._absent | self._detector.suspected
+        helpers = [
+            peer
+            for peer in list_helpers(self._epoch.layout, cell, self._index)
+            if peer not in absent
+        ]
+        return helpers[dispersal.voter % len(helpers)] if helpers else None
+
+    def _offload_vote(self, dispersal: Dispersal, vector: Vector, helper: int) -> None:
+        (payload,) = self._codec.encode_slices(vector, 1)
+        message = OffloadedVote(self._epoch.height, dispersal.voter, dispersal.vote_id, payload)
+        self._outbox.send_message(helper, message)
+        dispersal.unsent_indices = set(range(len(dispersal.fragments)))
+        time = self._clock.now + self._detector.hedge_timeout_seconds
+        self._takeovers.append(_Takeover(time, helper, dispersal))
 
     def _check_takeovers(self) -> None:
         takeovers, self._takeovers = self._takeovers, []
