@@ -42,9 +42,12 @@ handshakes for each watcher of each peer that drops out.
 
 ## The request
 
-`Fetch`, `Refusals`, the rebuild of a vote, the search for a blob and the collector of vote ids each had passes over sources, with four different pauses and two rules for
-who is silent. `Request` has one of each. A first design took callbacks for the candidates and the message. Most callers build either from state that changes on each tick,
+`Fetch`, `Refusals`, the rebuild of a vote, the search for a blob and the collector of vote ids each had passes over sources, with three different pauses.
+`PendingRequest` has one. Two rules for who is silent remain: a blob is absent only if one pass hears that from all, since a keeper can receive its share later. A first design took callbacks for the candidates and the message. Most callers build either from state that changes on each tick,
 and several send to a second peer too, so the request only *returns* the recipients.
 
 A growing pause alone would have slowed the recovery after a heal, where `Fetch` and the rebuild had a constant 2 s. So the silent sources stay watched during the pause, and
 one that returns is asked at once.
+
+Every site that used `Retries` now has a `PendingRequest`. About half only use its backoff, since a router, a relay's fallbacks or an election chooses their recipient. Four
+periodic senders keep their own timers, as they repeat a state and await no answer: the reports of forwarders, confirmations, reports of a loss, and the search for contacts.

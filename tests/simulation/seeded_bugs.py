@@ -9,7 +9,7 @@ from tallynet.consensus.quorum import QuorumRule, count_required_members
 from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.environment.detector import FailureDetector
-from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.records.cell_log import CellState
@@ -335,6 +335,6 @@ SEEDED_BUGS = {
     ),
     "requests_are_never_repeated": SeededBug(
         {"liveness"},
-        [Patch(Retries.should_transmit, "self._clock.now < entry.repeat_time:", "True:")],
+        [Patch(PendingRequest.is_due, "self._clock.now < entry.repeat_time:", "True:")],
     ),
 }

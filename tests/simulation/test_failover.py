@@ -9,7 +9,7 @@ from msgspec import structs
 from tallynet.consensus.messages import Accept, Ballot, Log, Prepare, compute_digest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.retries import MAX_REDIRECTION_COUNT
+from tallynet.protocol.environment.request import MAX_REDIRECTION_COUNT, PendingRequest
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.cell_log import (
@@ -198,8 +198,8 @@ def test_offline_voter_does_not_ping_the_whole_fleet(monkeypatch):
 
 
 def test_message_whose_destination_keeps_changing_waits_for_its_timer():
-    retries = PeerParts().detector.create_retries()
-    sent_count = sum(retries.should_transmit("key", peer) for peer in range(100))
+    request = PendingRequest(PeerParts().detector)
+    sent_count = sum(request.is_due(peer) for peer in range(100))
     assert sent_count == 1 + MAX_REDIRECTION_COUNT
 
 

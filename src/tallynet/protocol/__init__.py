@@ -14,7 +14,7 @@ service; they meet through messages, which dispatcher.py passes to their handler
 - services/: dispersal, tallying, routing and membership, which several roles use.
 - replication/: acceptors, ballots, freshness and takeover, for both logs.
 - chain/: decisions, labels and the peer's own votes.
-- environment/: identity, clock, outbox, disk, failure detector and retries. timing.py has the
+- environment/: identity, clock, outbox, disk, failure detector and requests. timing.py has the
   timeouts and their orderings.
 - interface: the values that the driver exchanges with `Peer`.
 - messages/: the wire format, one module for each subject.

@@ -2,6 +2,7 @@
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.coordination.peer_services import PeerServices
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.history import (
     FreshnessRequest,
 )
@@ -30,7 +31,7 @@ class FreshnessRequester:
         self._cell = cell
         self._router = router
         self._proposer = proposer
-        self._retries = services.detector.create_retries()
+        self._request = PendingRequest(services.detector)
         self._refusal_time: float | None = None  # of this peer's first refused `FreshnessRequest`
 
     def handle_refusal(self) -> None:
@@ -48,7 +49,7 @@ class FreshnessRequester:
             candidates = self._cell.iterate_leaders(height)
             backup = self._detector.select_backup(candidates, self._refusal_time - period, period)
         for rank, peer in enumerate(dict.fromkeys((leader, backup))):
-            if peer is not None and self._retries.should_transmit((key, rank), peer):
+            if peer is not None and self._request.is_due(peer, (key, rank)):
                 peers = PeerSet.from_indices([self._index] if height == BOOTSTRAP_HEIGHT else [])
                 # A forwarder may repeat the request at the next height, where naming this process
                 # would make its receipts for blobs count as those of a restarted keeper.

@@ -33,7 +33,6 @@ from tallynet.protocol.environment.lagging_peers import LaggingPeers
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.outage import MIN_SILENT_COUNT, Outage
 from tallynet.protocol.environment.path_checks import PADDING, repeat_path_check, start_path_check
-from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.environment.round_trips import RoundTrips
 from tallynet.protocol.environment.transfer_delays import DELAY_MULTIPLE, TransferDelays
 from tallynet.protocol.environment.uplink_probe import PROBE_REQUEST_ID, UplinkProbe
@@ -119,9 +118,6 @@ class FailureDetector:
     def refusing(self) -> PeerSet:
         """The suspected peers whose process has ended, which reset all of their connections."""
         return self._table.exited
-
-    def create_retries(self) -> Retries:
-        return Retries(self._clock, self._timing, self.get_session)
 
     def get_state(self, peer: int) -> HealthState:
         return self._table.get_record(peer).state

@@ -3,11 +3,11 @@
 from collections.abc import Callable, Iterable
 
 from tallynet.protocol.environment.detector import FailureDetector
-from tallynet.protocol.environment.request import Request
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.base import Message
 
 
-class Fetch(Request):
+class Fetch(PendingRequest):
     def __init__(
         self,
         detector: FailureDetector,

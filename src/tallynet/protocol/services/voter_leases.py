@@ -15,6 +15,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.dispersal import AdmitRequest, LeaseRenewal, LeaseRequest
 from tallynet.protocol.placement.placement import estimate_upload_seconds
 
@@ -37,7 +38,7 @@ class VoterLeases:
         self._start_time = math.inf  # when a leader of the cell first requested leases
         self._due_times: dict[int, float] = {}  # by voter: of its next renewal
         self._renewing_voters: set[int] = set()
-        self._retries = self._detector.create_retries()
+        self._request = PendingRequest(self._detector)
         self._informed_sessions: dict[int, int] = {}  # by leader that has been sent `_start_time`
         self._renewal_time = -math.inf  # of this peer's next renewal
 
@@ -69,7 +70,7 @@ class VoterLeases:
         overdue_time = now - self._timing.compute_renewal_interval(0)
         for voter in voters - detector.suspected:
             is_missing = self._due_times.get(voter, -math.inf) < overdue_time
-            if is_missing and self._retries.should_transmit(voter, voter):
+            if is_missing and self._request.is_due(voter, voter):
                 self._send_request(voter)
 
     def check_timeouts(self, leaders: Sequence[int], is_vote_admitted: bool) -> None:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.gateway import SignatureReply, SignatureRequest
 from tallynet.protocol.roles.gateway.answers import CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
@@ -78,16 +79,13 @@ class CertificateCollector:
 
     def create_sender(self, build_request: Callable[[int], SignatureRequest]) -> Callable[[], None]:
         """Return a `send_requests` that asks all signers. `build_request` takes the height."""
-        send_time, delay = self._clock.now, self._timing.tick_interval_seconds
+        request, delay = PendingRequest(self._detector), self._timing.tick_interval_seconds
 
         def send_requests() -> None:
-            nonlocal send_time, delay
-            if self._clock.now >= send_time:
-                send_time, delay = self._clock.now + delay, 2 * delay
-                request = build_request(self._history.height)
-                signers = self._history.keyring.listed_servers
-                for signer in filter(self._detector.watch_peer, signers):
-                    self._outbox.send_message(signer, request)
+            if signers := request.select_recipients(self._history.keyring.listed_servers, delay):
+                message = build_request(self._history.height)
+                for signer in signers:
+                    self._outbox.send_message(signer, message)
 
         return send_requests
 

@@ -15,7 +15,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.gateway import (
     PhoneAdmitRequest,
     PhoneUpload,
@@ -37,7 +37,7 @@ class _PendingVote:
     statement: Vote
     # The vector, compressed. Without it, the gateway only asks for the receipt of a listed voter.
     encoded: tuple[VectorCodec, list[bytes]] | None
-    retries: Retries
+    pending_request: PendingRequest
     ask_signers: Callable[[], None]
 
 
@@ -80,11 +80,11 @@ class PhoneVotes:
             if vector is not None and cell is not None and codec is not None:
                 encoded = (codec, codec.encode_slices(vector, cell.slice_count))
             request = partial(SignatureRequest, receipts=((vote.round_number, vote.voter),))
-            retries, sender = (
-                self._detector.create_retries(),
+            pending_request, sender = (
+                PendingRequest(self._detector),
                 self._collector.create_sender(request),
             )
-            self._pending[subject] = _PendingVote(vote, encoded, retries, sender)
+            self._pending[subject] = _PendingVote(vote, encoded, pending_request, sender)
         self._collector.collect_certificate(
             subject, partial(self._send_requests, subject), handle_outcome
         )
@@ -135,6 +135,6 @@ class PhoneVotes:
             delegate = select_peer(filter(epoch.is_server, cell.iterate_holders(vote.voter)))
         if leader is None or delegate is None:
             return
-        if pending.retries.should_transmit((epoch.height, delegate), leader):
+        if pending.pending_request.is_due(leader, (epoch.height, delegate)):
             request = PhoneAdmitRequest(epoch.height, vote.voter, vote.vote_id, delegate)
             self._outbox.send_message(leader, request)

@@ -10,7 +10,7 @@ import math
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.request import Request
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.replication.acceptors import DurableAcceptor
@@ -32,7 +32,7 @@ class LeaderReminder:
         self._height = epoch.height
         self._cell = cell
         self._acceptor = acceptor
-        self._request = Request(detector)
+        self._request = PendingRequest(detector)
         is_holder = environment.identity.index in cell.rule.members
         has_earlier_votes = is_holder and (epoch.ledger.voters or epoch.ledger.released)
         has_stored_votes = has_earlier_votes or acceptor.state.log.entries

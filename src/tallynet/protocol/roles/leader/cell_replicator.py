@@ -10,6 +10,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.cell_log import (
     AcceptorRequest,
     AppendReference,
@@ -66,7 +67,7 @@ class CellReplicator:
         self._has_adopted_log = False
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
         self._sent: dict[int, tuple[int, int]] = {}  # by holder: its session, and the log length
-        self._retries = detector.create_retries()
+        self._request = PendingRequest(detector)
         self._progress_time = -math.inf  # of the last broadcast, or reply with a longer log
 
     @property
@@ -159,7 +160,7 @@ class CellReplicator:
             length = self._lengths[holder] = length - 1  # it may have restarted with an old log
         if length == len(leader.entries) or not self._detector.watch_peer(holder):
             return
-        if self._retries.should_transmit((holder, bool(leader.entries)), holder):
+        if self._request.is_due(holder, (holder, bool(leader.entries))):
             request: Request = leader.prepare
             if leader.entries:
                 self._outbox.count_mark(Mark.CELL_LOG_RESENT)

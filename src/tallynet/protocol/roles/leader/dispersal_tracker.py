@@ -9,6 +9,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
     FragmentHolders,
@@ -59,7 +60,7 @@ class DispersalTracker:
         self._receipts: dict[tuple[int, VoteId], _Receipts] = defaultdict(_Receipts)
         # By voter: the compact receipts, with their holders, that wait for its announcement.
         self._early_receipts: defaultdict[int, dict[tuple[int, int], Receipt]] = defaultdict(dict)
-        self._retries = detector.create_retries()
+        self._request = PendingRequest(detector)
         self._unreachable = NO_PEERS
         self._reachable_bitmap = (1 << len(cell.holders)) - 1
         self._placements: FragmentHolders = dict(enumerate(cell.holders))
@@ -173,15 +174,13 @@ class DispersalTracker:
             # The backoff starts again once many holders have returned or stored their fragments.
             counts = (len(self._unreachable), receipts.own_bitmap.bit_count())
             key = (voter, *(PROGRESS_STEP_COUNT * n // len(self._cell.holders) for n in counts))
-            if is_stalled and self._retries.should_transmit(key, announcer):
+            if is_stalled and self._request.is_due(announcer, key):
                 skipped_bitmap = self._get_durable_bitmap(receipts)
             elif (
                 self._reachable_bitmap.bit_count() < self._cell.required_fragment_count
                 and not is_stalled
-                and self._retries.should_transmit(
-                    (voter, self._unreachable),
-                    announcer,
-                    self._timing.demand_lease_seconds,
+                and self._request.is_due(
+                    announcer, (voter, self._unreachable), self._timing.demand_lease_seconds
                 )
             ):
                 skipped_bitmap = self._get_durable_bitmap(receipts) | self._reachable_bitmap

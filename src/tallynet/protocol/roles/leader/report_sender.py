@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.services.routing.blocked_proposers import (
@@ -32,7 +33,7 @@ class ReportSender:
         self._has_proposal = has_proposal
         quorum = compute_share(acceptor_count, environment.identity.settings.quorum_percent)
         self._max_unreachable_count = acceptor_count - quorum
-        self._retries = detector.create_retries()
+        self._request = PendingRequest(detector)
         self.blocked_proposers = BlockedProposers(environment)
         self.last_report: CellReport | None = None
         self.recipient: int | None = None  # of the last report; any other peer must request one
@@ -52,9 +53,7 @@ class ReportSender:
             recipient = self._router.select_server(1, report.cells, report.skipped, wait_start)
             if rank == 0:
                 self.recipient = recipient
-            if recipient is not None and (
-                self._retries.should_transmit(rank, recipient) or is_changed
-            ):
+            if recipient is not None and (self._request.is_due(recipient, rank) or is_changed):
                 self._router.send_report(recipient, report)
                 if is_awaited and is_changed:
                     self._outbox.send_trailer(recipient)

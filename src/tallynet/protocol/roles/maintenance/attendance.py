@@ -5,7 +5,7 @@ import math
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.request import Request
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.monitoring import AttendanceReply, AttendanceRequest
 
 
@@ -17,7 +17,7 @@ class AttendanceReader:
         self._timing = environment.identity.timing
         self._detector = detector
         self._epoch = epoch
-        self._request = Request(detector)
+        self._request = PendingRequest(detector)
         self._reply: AttendanceReply | None = None
         self._reply_time = -math.inf
 
@@ -33,5 +33,5 @@ class AttendanceReader:
 
     def handle_reply(self, sender: int, reply: AttendanceReply) -> None:
         self._reply, self._reply_time = reply, self._clock.now
-        self._request = Request(self._detector)
+        self._request = PendingRequest(self._detector)
         self._outbox.notify_progress()

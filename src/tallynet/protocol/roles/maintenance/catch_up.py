@@ -13,6 +13,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.history import (
     DECISIONS_PER_PAGE,
     Decided,
@@ -66,7 +67,7 @@ class CatchUp:
         self._idle_time = -math.inf  # when this peer's uplink has sent the labels of its pages
         self._request_time = math.inf
         self._fetched = FetchedDecisions(disk, history)
-        self._retries = detector.create_retries()
+        self._pending_request = PendingRequest(detector)
         # Until when a page may be in transit, by (requester, both sessions, start height). The
         # transport drops only equal copies, and a page changes with each decision of its sender.
         self._page_times: dict[tuple[int, int, int, int], float] = {}
@@ -79,7 +80,7 @@ class CatchUp:
     def reset_progress(self) -> None:
         """Forget what referred to the height that the peer has just left."""
         self._fetched.handle_new_height()
-        self._retries = self._detector.create_retries()
+        self._pending_request = PendingRequest(self._detector)
         self._busy_source = None
         if self._source_height <= self._history.height:
             self._source, self._request_time = None, math.inf
@@ -166,7 +167,7 @@ class CatchUp:
             return
         if not self._detector.watch_peer(source):
             self._source, self._request_time = None, math.inf
-        elif self._retries.should_transmit(next_height := self._fetched.next_height, source):
+        elif self._pending_request.is_due(source, next_height := self._fetched.next_height):
             last_final_round = self._history.last_final_round
             request = HistoryRequest(
                 self._history.height,

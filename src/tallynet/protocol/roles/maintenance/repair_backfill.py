@@ -7,9 +7,9 @@ a later round.
 from abc import ABC, abstractmethod
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.request import Outcome, classify_failure
 from tallynet.protocol.roles.maintenance.repair_budget import (
     MIN_LINK_BYTES_PER_SECOND,
     RepairBudget,
@@ -129,7 +129,7 @@ class Backfill(ABC):
         self._retry_time = self._clock.now + self._timing.retry_delay_seconds
         if was_lost:  # a source that falls silent has answered before
             self._lost[number] = None
-        elif is_absence_proven(silent, self._get_required_sources()):
+        elif classify_failure(silent, self._get_required_sources()) is Outcome.ABSENT:
             self._lost[number] = None
             self._outbox.count_mark(Mark.REPAIR_ABANDONED)
         else:

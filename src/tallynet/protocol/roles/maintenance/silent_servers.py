@@ -12,6 +12,7 @@ from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.roles.maintenance.unsummed_votes import UnsummedVotes
 
 
@@ -32,7 +33,7 @@ class SilentServers:
         self._history = history
         self._votes = votes
         self._find_unreachable_peers = find_unreachable_peers
-        self._retries = detector.create_retries()
+        self._request = PendingRequest(detector)
         self._check_time = -math.inf
         self._demand_time = -math.inf  # of the last status request, or change of the silent servers
         self._unlisted = NO_PEERS  # by the heartbeats, as of the last check
@@ -77,7 +78,7 @@ class SilentServers:
         self._pinged = peers & self._detector.suspected
         for peer in peers:
             self._clock.schedule_check(self._check_time)
-            if self._retries.should_transmit(peer, peer):
+            if self._request.is_due(peer, peer):
                 self._detector.send_ping(peer)
 
     def _get_dependent_round(self) -> tuple[int | None, PeerSet]:

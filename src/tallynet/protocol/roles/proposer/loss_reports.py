@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
-from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import Outcome, classify_failure
 from tallynet.protocol.messages.reports import InputLost
 
 
@@ -71,7 +71,8 @@ class LossReports:
         return [
             loss
             for loss in sorted(reports, key=reports.__getitem__)
-            if loss.kind is kind and is_absence_proven(loss.silent_sources, self._reachable)
+            if loss.kind is kind
+            and classify_failure(loss.silent_sources, self._reachable) is Outcome.ABSENT
         ]
 
     def list_losses(self, kind: LossKind) -> list[Loss]:

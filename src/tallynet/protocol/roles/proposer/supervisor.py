@@ -13,6 +13,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.reports import (
     CellReport,
     CloseRequest,
@@ -89,7 +90,7 @@ class Supervisor:
         self._tally_timeout_seconds = tally_timeout_seconds
         self._incumbents = environment.incumbents
         self._detector = detector
-        self._retries = detector.create_retries()
+        self._request = PendingRequest(detector)
         self._report = CellReport(self._epoch.height)  # all that have arrived, merged
         self._phase = Phase.IDLE
         self._checkpoint_time = math.inf  # since when the cells are closing for one
@@ -477,7 +478,7 @@ class Supervisor:
             if (recipient := router.select_server(level, group)) is None:
                 self.handle_unreachable_cells(group)
             elif group & cells and (
-                self._retries.should_transmit((group, stage), recipient) or has_progress_changed
+                self._request.is_due(recipient, (group, stage)) or has_progress_changed
             ):
                 request = CloseRequest(self._epoch.height, level, group & cells, stage, progress)
                 self._outbox.send_message(recipient, request)

@@ -22,6 +22,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.interface import Key, Table, VoteResult, VoteState
 from tallynet.protocol.messages.dispersal import (
     Admission,
@@ -77,7 +78,7 @@ class Voter:
         self._listed_vote = listed_vote
         self.is_listed = self._index in epoch.ledger.voters
         self._get_measured_uplink = get_measured_uplink
-        self._retries = detector.create_retries()
+        self._pending_request = PendingRequest(detector)
         self._is_answered = self.is_listed
         self._is_admission_synced = self.admitted_id is not None  # by an earlier process
         self._is_slot_free = False  # according to the cell's leader
@@ -214,7 +215,7 @@ class Voter:
         if not admission.is_backup:
             reminder_time = self._clock.now + self._timing.reminder_interval_seconds
             self._answer = (sender, self._detector.get_session(sender), reminder_time)
-            self._retries = self._detector.create_retries()
+            self._pending_request = PendingRequest(self._detector)
         self._outbox.notify_progress()
         vote_id, saved = admission.vote_id, self._saved
         if saved and vote_id is not None and not is_id_of_vote(vote_id, saved.digest):
@@ -288,7 +289,7 @@ class Voter:
     def _request_admission(self, key: int | None, leader: int, digest: bytes) -> None:
         delay = self._timing.transfer_timeout_seconds
         delay += self._detector.delays.get_overload_delay(leader)
-        if self._retries.should_transmit(key, leader, delay):
+        if self._pending_request.is_due(leader, key, delay):
             request = AdmitRequest(
                 self._epoch.height,
                 get_vote_id(digest),

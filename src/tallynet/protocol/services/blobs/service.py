@@ -10,13 +10,14 @@ from functools import partial
 from itertools import chain
 from typing import Any, NamedTuple
 
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.transfer_gate import TransferGate
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import Outcome
 from tallynet.protocol.messages.blobs import BlobReceipt, BlobReply, BlobRequest, StoreBlob
 from tallynet.protocol.placement.keepers import MAX_SMALL_GROUP_SIZE
 from tallynet.protocol.placement.placement import has_low_bandwidth, mix_integers
@@ -135,11 +136,12 @@ class BlobService:
 
         The keepers delete a sum once a later one is recorded, which is no loss.
         """
-        sums = self._history.recorded_sums
+        sums, servers = self._history.recorded_sums, self._history.epoch.registry.servers
         return {
             number
             for (number, _, _), demand in self._demands.items()
-            if demand.search.silent_sources == NO_PEERS and demand.recorded_sum == sums.get(number)
+            if demand.search.get_outcome(servers) is Outcome.ABSENT
+            and demand.recorded_sum == sums.get(number)
         }
 
     def discard_search(self, key: ShareKey) -> None:

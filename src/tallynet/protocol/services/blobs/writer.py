@@ -12,7 +12,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.transfer_gate import RoundPhase, TransferGate
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.blobs import BlobReceipt, StoreBlob
 from tallynet.protocol.placement.keepers import MAX_SMALL_GROUP_SIZE, Shares
 from tallynet.protocol.placement.placement import count_required_fragments
@@ -35,7 +35,7 @@ class _Write:
     round_number: int
     data: bytes
     blob_hash: bytes
-    retries: Retries
+    pending_request: PendingRequest
     is_manifest: bool
     is_delegated: bool = False  # by another peer
     expiry: float = 0.0
@@ -72,8 +72,8 @@ class BlobWriter:
         if self._history.find_final_sum(round_number) is not None:  # no decision needs it any more
             return False
         if (write := self._writes.get((round_number, data))) is None:
-            retries = self._detector.create_retries()
-            write = _Write(round_number, data, hash_blob(data), retries, is_manifest)
+            request = PendingRequest(self._detector)
+            write = _Write(round_number, data, hash_blob(data), request, is_manifest)
             self._writes[round_number, data] = write
             self._clock.schedule_check(self._clock.now)
         write.expiry = self._clock.now + self._timing.demand_lease_seconds
@@ -172,7 +172,7 @@ class BlobWriter:
             chunk = cut_chunk(join_share(write.fragments, indices), indices, offset, max_bytes)
         # A repeat that overtakes the receipt would double the traffic on a slow link.
         delay = self._timing.transfer_timeout_seconds + self._detector.delays.get_delay(peer)
-        if write.retries.should_transmit((peer, indices or height, offset), peer, delay):
+        if write.pending_request.is_due(peer, (peer, indices or height, offset), delay):
             message = StoreBlob(height, write.round_number, write.blob_hash, chunk)
             self._outbox.send_message(peer, message)
         return MESSAGE_OVERHEAD_BYTES + (0 if chunk is None else len(chunk.data))
@@ -180,7 +180,7 @@ class BlobWriter:
     def _delegate_write(self, write: _Write, keepers: set[int]) -> None:
         """An executor with partial links is replaced, but only the proposer has the manifest."""
         for peer in sorted(keepers - {self._index}):
-            if write.retries.should_transmit(peer, peer):
+            if write.pending_request.is_due(peer, peer):
                 key = (write.round_number, write.blob_hash)
                 self._outbox.send_message(
                     peer, StoreBlob(self._history.height, *key, None, is_delegated=True)

@@ -8,6 +8,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.interface import CancelledRemovals, PendingRemovals
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, RemovalReply
@@ -65,7 +66,7 @@ class MembershipAgent:
         self._requested_nonces: dict[int, int] = {}  # of the joins in the last request
         self._requested_height = 0
         self._withdrawal_expiry = -math.inf  # until when the proposer may have older changes
-        self._retries = detector.create_retries()
+        self._pending_request = PendingRequest(detector)
         self._leader: int | None = None  # the recipient of the last request
         self._backup: int | None = None  # a second recipient of removals and key orders
         self._wait_height = 0
@@ -139,7 +140,7 @@ class MembershipAgent:
         self._phones = {index: item for index, item in self._phones.items() if is_unused(index)}
         nonces = self._watch_joining_processes() | dict.fromkeys(self._phones, 0)
         if nonces != self._requested_nonces:
-            self._requested_nonces, self._retries = nonces, self._detector.create_retries()
+            self._requested_nonces, self._pending_request = nonces, PendingRequest(self._detector)
         is_withdrawing = (
             self._clock.now < self._withdrawal_expiry and self._requested_height == epoch.height
         )
@@ -151,7 +152,7 @@ class MembershipAgent:
         self._clock.schedule_tick()
         cell = epoch.layout.get_cell(self._identity.index)
         leader = self._detector.select_peer(cell.iterate_leaders(epoch.height) if cell else ())
-        if leader is not None and self._retries.should_transmit(epoch.height, leader):
+        if leader is not None and self._pending_request.is_due(leader, epoch.height):
             joins = [self._get_join(index)[0] for index in nonces]
             if joins or self._removals:
                 self._requested_height = epoch.height
@@ -176,7 +177,7 @@ class MembershipAgent:
         return {i: key for i, (key, _) in self._registrations.items() if i not in self._phones}
 
     def _restart_requests(self) -> None:
-        self._retries = self._detector.create_retries()
+        self._pending_request = PendingRequest(self._detector)
         self._clock.schedule_tick()
 
     def _send_backup_request(self) -> None:
@@ -196,7 +197,7 @@ class MembershipAgent:
             # It must not keep forwarding a batch that is withdrawn.
             self._outbox.send_message(self._backup, ChangeRequest(epoch.height, [], []))
         self._backup = backup
-        if backup is not None and self._retries.should_transmit((epoch.height, "backup"), backup):
+        if backup is not None and self._pending_request.is_due(backup, (epoch.height, "backup")):
             age_seconds = self._compute_age_seconds(())
             request = ChangeRequest(epoch.height, [], [], {}, age_seconds, self._key_orders)
             request = attach_batches(request, self._removals.prepare_request())
@@ -232,7 +233,7 @@ class MembershipAgent:
             return
         if self._detector.was_heard_since(contact, now - self._timing.demand_lease_seconds):
             self._first_answer_time = min(self._first_answer_time, now)
-        if self._retries.should_transmit(None, contact):
+        if self._pending_request.is_due(contact):
             age = int(max(0, now - self._first_answer_time))
             request = JoinRequest(self._history.height, identity.certificate, identity.nonce, age)
             self._outbox.send_message(contact, request)

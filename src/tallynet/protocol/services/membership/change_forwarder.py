@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.services.membership.pending_changes import MAX_JOINS_PER_DECISION
 from tallynet.protocol.services.membership.requested_batches import attach_batches, extract_batches
@@ -24,7 +24,7 @@ FIRST_BATCH_DELAY_SECONDS = 0.05
 
 @dataclass
 class _Level:
-    retries: Retries
+    pending_request: PendingRequest
     send_time: float  # the earliest for changed requests
     batch_delay: float = FIRST_BATCH_DELAY_SECONDS
     has_unsent_change: bool = False
@@ -53,7 +53,7 @@ class ChangeForwarder:
         extract_batches(request)  # an invalid request must fail here, and not in a later merge
         now = self._clock.now
         if request.level not in self._levels:
-            self._levels[request.level] = _Level(self._detector.create_retries(), now)
+            self._levels[request.level] = _Level(PendingRequest(self._detector), now)
         level = self._levels[request.level]
         previous, _ = level.requests.get(sender, (None, now))
         if previous is None or request != replace(previous, age_seconds=request.age_seconds):
@@ -76,11 +76,12 @@ class ChangeForwarder:
             if level.has_unsent_change:
                 if not self._clock.check_deadline(level.send_time):
                     continue
-                level.has_unsent_change, level.retries = False, self._detector.create_retries()
+                level.has_unsent_change = False
+                level.pending_request = PendingRequest(self._detector)
                 level.send_time = self._clock.now + level.batch_delay
                 level.batch_delay = min(2 * level.batch_delay, self._timing.retry_delay_seconds)
-            recipient = self._detector.select_peer(self._iterate_candidates(index + 1))
-            if recipient is not None and level.retries.should_transmit(None, recipient):
+            recipient = level.pending_request.select_recipient(self._iterate_candidates(index + 1))
+            if recipient is not None:
                 self._outbox.send_message(recipient, self._merge_requests(level, index + 1))
             if not level.requests:  # if that withdrawal is lost, the changes expire
                 del self._levels[index]

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from tallynet.consensus.messages import Accept, Ballot, Reply
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.relay import (
     CHOSEN_POLL_NUMBER,
     RelayReply,
@@ -24,7 +24,7 @@ class Broadcast:
     send_reply: Callable[[RelayReply], None]
     reply: Reply
     pending_nodes: set[int]  # the children that have not completed, and `node` for its owner
-    retries: Retries
+    pending_request: PendingRequest
     poll_number: int
     fallback_count: int
     shared_suspicions: PeerSet = NO_PEERS

@@ -13,7 +13,7 @@ from random import Random
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
 from tallynet.protocol.replication.freshness_requests import FreshnessRequests
 from tallynet.protocol.services.routing.blocked_proposers import (
@@ -31,7 +31,7 @@ MIN_BATCH_DELAY_SECONDS = 0.05
 @dataclass
 class _Level:
     requests: FreshnessRequests
-    retries: Retries
+    pending_request: PendingRequest
     base_nonce: int  # this plus n is the nonce for the requests up to number n
     sent_number: int = 0
     send_time: float = 0.0  # the earliest for a higher number
@@ -58,7 +58,7 @@ class FreshnessForwarder:
         if request.level not in self._levels:
             self._levels[request.level] = _Level(
                 FreshnessRequests(self._environment),
-                self._detector.create_retries(),
+                PendingRequest(self._detector),
                 self._random.getrandbits(61),
                 send_time=self._clock.now,
             )
@@ -110,7 +110,7 @@ class FreshnessForwarder:
         requests, height, old_number = level.requests, self._history.height, level.sent_number
         has_new = requests.last_number > old_number and self._clock.check_deadline(level.send_time)
         for rank, recipient in enumerate(recipients):
-            is_repeat = level.retries.should_transmit((height, rank), recipient)
+            is_repeat = level.pending_request.is_due(recipient, (height, rank))
             if is_repeat or has_new:
                 level.sent_number = requests.last_number
                 peers = requests.collect_peers(after_number=0 if is_repeat else old_number)

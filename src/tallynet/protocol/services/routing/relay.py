@@ -15,6 +15,7 @@ from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.relay import (
     RelayChunk,
     RelayReply,
@@ -211,7 +212,7 @@ class Relay:
             self._postpone_requests(sender)
             for child, server in broadcast.servers.items():
                 self._send_chunks(broadcast, child, server, start=chunk.index)
-                broadcast.retries.postpone_send(child)
+                broadcast.pending_request.postpone_send(child)
             if broadcast.servers and broadcast.chunks.is_complete:
                 # The last chunk leaves before the labels are decoded.
                 self._clock.call_at(self._clock.now, partial(self._deliver_request, broadcast))
@@ -232,7 +233,7 @@ class Relay:
                 broadcast.transfer_time = self._clock.now
                 self._postpone_requests(sender)
             if has_responders or has_chunks:
-                broadcast.retries.postpone_send(message.node)
+                broadcast.pending_request.postpone_send(message.node)
             broadcast.chunk_counts[message.node] = message.chunk_count
             if message.node in broadcast.withheld_nodes:
                 broadcast.withheld_nodes.remove(message.node)
@@ -267,7 +268,7 @@ class Relay:
         all have missed a stopped peer grows exponentially with the depth of the tree.
         """
         if broadcast.fallback_count:
-            broadcast.fallback_count, broadcast.retries = 0, self._detector.create_retries()
+            broadcast.fallback_count, broadcast.pending_request = 0, PendingRequest(self._detector)
             self._clock.schedule_check(self._clock.now)
 
     def _postpone_requests(self, peer: int) -> None:
@@ -275,7 +276,7 @@ class Relay:
         for broadcast in self._broadcasts.values():
             for child, server in broadcast.servers.items():
                 if server == peer:
-                    broadcast.retries.postpone_send(child)
+                    broadcast.pending_request.postpone_send(child)
 
     def _start_node(
         self,
@@ -295,7 +296,7 @@ class Relay:
             send_reply,
             Reply(chunks.head.ballot),
             pending_nodes,
-            self._detector.create_retries(),
+            PendingRequest(self._detector),
             poll_number,
             fallback_count,
         )
@@ -356,7 +357,7 @@ class Relay:
             if server is None:
                 broadcast.unreachable |= PeerSet.from_indices([self._layout.ranked[child]])
                 self._merge_reply(broadcast, child, broadcast.reply, is_complete=True)
-            elif broadcast.retries.should_transmit(child, server, delay):
+            elif broadcast.pending_request.is_due(server, child, delay):
                 if broadcast.servers.get(child) != server:
                     broadcast.servers[child], broadcast.chunk_counts[child] = server, 0
                 suspicions = broadcast.shared_suspicions

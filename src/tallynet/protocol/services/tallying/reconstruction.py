@@ -19,7 +19,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.request import Request
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.genesis import MINIMUM_QUORUM_PERCENT
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.tallying import (
@@ -51,7 +51,7 @@ class Rebuild:
     voter: int
     vote_id: VoteId
     cell: Cell
-    search: Request
+    search: PendingRequest
     vote: tuple[VoteId, list[bytes]] | None = None  # the result, as its id and slices
     encoded: list[bytes] | None = None  # the result's fragments, once they are needed
     has_reached_quorum: bool = False  # of the holders, at the last failure
@@ -92,7 +92,9 @@ class FragmentReconstruction:
         self._sources: dict[tuple[int, int], int] = {}
         self._request_times: dict[tuple[int, int], float] = {}  # by (voter, fragment index)
         self._dispersed: dict[tuple[int, VoteId], list[bytes]] = {}  # by (voter, vote id)
-        self._restores = defaultdict[int, Request](lambda: Request(detector))  # by voter
+        self._restores = defaultdict[int, PendingRequest](
+            lambda: PendingRequest(detector)
+        )  # by voter
         self._rebuilds: dict[tuple[int, VoteId], Rebuild] = {}
 
     @property
@@ -140,7 +142,7 @@ class FragmentReconstruction:
         """Start rebuilding the vote, or renew the demand for it."""
         if (rebuild := self._rebuilds.get((voter, vote_id))) is None:
             cell = self._store.get_voter_cell(voter)
-            rebuild = Rebuild(voter, vote_id, cell, Request(self._detector))
+            rebuild = Rebuild(voter, vote_id, cell, PendingRequest(self._detector))
             self._rebuilds[voter, vote_id] = rebuild
             rebuild.encoded = self._dispersed.get((voter, vote_id))
             envelopes = (rebuild.encoded or [])[: rebuild.cell.slice_count]
@@ -234,7 +236,7 @@ class FragmentReconstruction:
         return pending[max(1, MAX_REBUILD_BYTES // max(1, vote_bytes)) :]
 
     def _iterate_sources(
-        self, cell: Cell, voter: int, vote_id: VoteId, restore: Request
+        self, cell: Cell, voter: int, vote_id: VoteId, restore: PendingRequest
     ) -> Iterator[int]:
         """Yield the peers that probably have the whole vote, then holders that can rebuild it."""
         epoch, member = self._epoch, self._epoch.registry.members[voter]
@@ -323,7 +325,7 @@ class FragmentReconstruction:
         if slices := rebuild_slices(self._codec, rebuild.cell, rebuild.fragments, rebuild.vote_id):
             self._outbox.count_mark(Mark.VOTE_REBUILT)
             rebuild.vote, rebuild.fragments = (rebuild.vote_id, slices), {}
-            rebuild.search.finish()
+            rebuild.search.handle_value()
             self._clock.schedule_check(self._clock.now)  # for a queued one
 
     def _answer_requests(self, rebuild: Rebuild) -> None:

@@ -1,16 +1,17 @@
 """The jobs of one task graph on this peer, and the inputs that each of them waits for."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.tally_plan import TallyPlan
 from tallynet.protocol.environment.detector import FailureDetector
-from tallynet.protocol.environment.refusals import Refusals
-from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.services.tallying.tally_pages import PageBuffer
@@ -30,7 +31,7 @@ class Job:
     task: Task | None  # None for a read: of a client, or of a batch for a SUM task
     kind: TaskKind | None
     inputs: dict[Edge, Output | None]
-    retries: Retries
+    requests: defaultdict[Edge, PendingRequest]  # for its inputs, and to refuse its outputs
     job_id: int
     output: Output | None = None
     is_returned: bool = False  # whether `read_rows` has returned `output` to a client
@@ -40,7 +41,6 @@ class Job:
     is_substitute_allowed: bool = True
     permission: TallyPermission | None = None
     executors: dict[tuple[Edge, int], int] = field(default_factory=dict)  # as last selected
-    refusals: dict[Edge, Refusals] = field(default_factory=dict)
     subscribers: dict[tuple[int, Edge], Subscription] = field(default_factory=dict)
     transfers: set[tuple[int, Edge]] = field(default_factory=set)  # whose last page is unsent
     is_started: bool = False  # whether it has all inputs or, for a COUNT task, the closed set
@@ -67,8 +67,9 @@ class JobTable:
     def add_job(self, key: JobKey, inputs: Iterable[Edge]) -> Job:
         task = key if isinstance(key, Task) else None
         kind = None if task is None else self._graph.get_kind(task)
-        retries, job_id = self._detector.create_retries(), self._random.getrandbits(16)
-        job = self.jobs[key] = Job(task, kind, dict.fromkeys(inputs), retries, job_id)
+        requests = defaultdict[Edge, PendingRequest](partial(PendingRequest, self._detector))
+        job_id = self._random.getrandbits(16)
+        job = self.jobs[key] = Job(task, kind, dict.fromkeys(inputs), requests, job_id)
         for edge in job.inputs:
             self.waiting_jobs.setdefault(edge, []).append(job)
         return job

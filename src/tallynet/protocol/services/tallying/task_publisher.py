@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tallynet.protocol.chain.tally_plan import TallyPlan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
 from tallynet.protocol.services.tallying.count_stream import EXECUTOR_COUNT
 from tallynet.protocol.services.tallying.tally_pages import select_page
@@ -44,7 +45,7 @@ class OutputPublisher:
         self._work = work
         self._is_speculative = is_speculative
         self._deliver_locally = deliver_locally
-        self._retries = detector.create_retries()
+        self._request = PendingRequest(detector)
         self._queued_pages: set[tuple[int, Edge, Subscription]] = set()  # with their receivers
         self.has_standby_executors = False  # whether two peers run each MERGE task
         self.closing_time = -math.inf  # a consumer that is silent since then is probed
@@ -91,8 +92,8 @@ class OutputPublisher:
             if peer == self._index:
                 self._deliver_locally(edge, job.output)
             # A request can cross the output in transit, so an early repeat is ignored.
-            elif key not in self._queued_pages and self._retries.should_transmit(
-                key, peer, self._timing.transfer_timeout_seconds
+            elif key not in self._queued_pages and self._request.is_due(
+                peer, key, self._timing.transfer_timeout_seconds
             ):
                 job.transfers.add((peer, edge))
                 self._queued_pages.add(key)

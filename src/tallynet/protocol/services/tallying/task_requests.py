@@ -6,12 +6,11 @@ its consumer turns to the next executor.
 
 from itertools import islice
 
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.tally_plan import TallyPlan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.refusals import Refusals
 from tallynet.protocol.messages.tallying import TaskRefusal, TaskRequest
 from tallynet.protocol.placement.task_graph import Edge, TaskKind
 from tallynet.protocol.services.tallying.task_jobs import Job, JobTable
@@ -27,7 +26,6 @@ class InputRequester:
         store: VoteStore,
         table: JobTable,
     ) -> None:
-        self._environment = environment
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
@@ -46,17 +44,17 @@ class InputRequester:
         if self._is_own_input(job, edge):
             executor = self._index
         elif job.is_substitute_allowed:
-            refusers = job.refusals[edge].peers if edge in job.refusals else NO_PEERS
-            candidates = self._plan.iterate_executors(edge.task)
-            current = job.executors.get(key)
-            executor = self._store.select_source(
-                (peer for peer in candidates if peer not in refusers),
-                None if current is None or current in refusers else current,
-                job.demand_start,
-                job.unreachable,
+            request, current = job.requests[edge], job.executors.get(key)
+            if current is not None and current in request.answered:
+                current = None
+            executor = request.select_source(
+                self._plan.iterate_executors(edge.task),
+                lambda peers: self._store.select_source(
+                    peers, current, job.demand_start, job.unreachable
+                ),
             )
             if executor is None:
-                self._handle_exhausted_executors(job, edge, refusers)
+                self._handle_exhausted_executors(job, edge, request.answered)
                 return
             job.executors[key] = executor
         else:
@@ -73,8 +71,8 @@ class InputRequester:
             unreachable &= self._epoch.layout.cells[edge.task.group].voters
         row_offset = buffers[edge].row_count if edge in buffers else 0
         # A changed request is sent at once.
-        key = (edge, unreachable, job.is_substitute_allowed, row_offset)
-        if job.retries.should_transmit(key, executor):
+        key = (unreachable, job.is_substitute_allowed, row_offset)
+        if job.requests[edge].is_due(executor, key):
             request = TaskRequest(
                 self._store.current_height,
                 height,
@@ -94,7 +92,7 @@ class InputRequester:
             if self._is_own_input(job, refusal.edge):  # it has no other source
                 self._send_refusals(job)
             else:
-                job.refusals.setdefault(refusal.edge, Refusals(self._environment)).add_peer(sender)
+                job.requests[refusal.edge].handle_denial(sender)
             self._clock.schedule_check(self._clock.now)
 
     def refuse_if_inconclusive(self, job: Job, silent_sources: PeerSet | None) -> None:
@@ -110,7 +108,7 @@ class InputRequester:
 
     def _send_refusals(self, job: Job) -> None:
         for peer, edge in job.subscribers:
-            if job.retries.should_transmit((TaskRefusal, peer, edge), peer):
+            if job.requests[edge].is_due(peer, (TaskRefusal, peer)):
                 self._outbox.count_mark(Mark.TASK_REFUSED)
                 heights = (self._store.current_height, self._epoch.height)
                 refusal = TaskRefusal(*heights, edge, self._plan.batch_checksum)
@@ -136,5 +134,3 @@ class InputRequester:
             self._store.request_successors(executors)
         job.silent_sources = executors - refusers
         self.refuse_if_inconclusive(job, job.silent_sources)
-        if refusers:
-            job.refusals[edge].handle_exhaustion()

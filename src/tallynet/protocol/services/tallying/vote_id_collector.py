@@ -9,7 +9,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.request import Request
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.tallying import ClosedSetRequest
 from tallynet.protocol.records.cell_log import (
     FORMAT_6_VOTE_ID_BYTES,
@@ -45,7 +45,7 @@ class VoteIdCollector:
         self._voters = voters
         self._checksum = checksum
         self._vote_ids = vote_ids
-        self._request = Request(detector)
+        self._request = PendingRequest(detector)
         self._deadline = math.inf  # for the replies to the first requests
         self.is_waiting = True
 

@@ -8,12 +8,12 @@ from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.saved_vote import read_own_vote_id, read_saved_vote
 from tallynet.protocol.chain.vote_ids import read_archived_set
-from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.fetch import Fetch, Fetches
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.request import Outcome, classify_failure
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.reports import InputLost
@@ -216,7 +216,7 @@ class VoteStore:
     def has_search_ended(self, cell: Cell) -> bool:
         """Return whether each source lacks the closed set or, twice in a row, has been silent."""
         silent_sources = self.get_silent_sources(cell)
-        if is_absence_proven(silent_sources, self._history.epoch.registry.indices):
+        if classify_failure(silent_sources, self._history.epoch.registry.indices) is Outcome.ABSENT:
             return True
         return silent_sources is not None and self._fetches[cell.index].failure_count > 1
 
@@ -235,7 +235,7 @@ class VoteStore:
             return
         if (is_final := number < current.round_number) and (
             number in history.lost_rounds
-            or not is_absence_proven(silent_sources, current.registry.servers)
+            or classify_failure(silent_sources, current.registry.servers) is not Outcome.ABSENT
         ):
             return
         is_needed = height == current.height or any(
@@ -283,7 +283,7 @@ class VoteStore:
         available = current.registry.acceptors - unreachable
         if self.epoch.height < current.height:
             available &= current.layout.reachable
-        return silent_sources is not None and not is_absence_proven(silent_sources, available)
+        return classify_failure(silent_sources, available) is Outcome.INCONCLUSIVE
 
     def iterate_repairers(self, cell: Cell) -> Iterator[int]:
         """Yield the peers that can have fragments of `cell` as successors, or from format 6."""

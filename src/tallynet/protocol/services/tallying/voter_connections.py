@@ -13,6 +13,7 @@ from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.tallying import ClosedSetRequest, ConnectionRequest
 from tallynet.protocol.placement.layout import Cell
 
@@ -28,7 +29,7 @@ class VoterConnections:
         self._index = environment.identity.index
         self._detector = detector
         self._history = history
-        self._retries = detector.create_retries()
+        self._request = PendingRequest(detector)
 
     def is_connected(self, voter: int) -> bool:
         detector, members = self._detector, self._history.epoch.registry.members
@@ -45,7 +46,7 @@ class VoterConnections:
         missing = PeerSet.from_indices(
             voter
             for voter in (voters & epoch.registry.acceptors) - epoch.registry.servers
-            if not self.is_connected(voter) and self._retries.should_transmit(voter, self._index)
+            if not self.is_connected(voter) and self._request.is_due(self._index, voter)
         )
         for current_cell in epoch.layout.cells if missing else ():
             if cell_voters := missing & current_cell.voters:
