@@ -33,4 +33,33 @@ Some measurements were 2.5 times too high. Each prototype made the largest netwo
 
 **Cost.** A silent failure of such a server is noticed later: by 12 s at 128 kbit/s with one slice, and by under 1 s with 12 or more slices.
 
-**Tests.** `test_fast_voter_keeps_its_thin_delegate` in `tests/simulation/test_thin_links.py`. The case that is left is expected to fail there.
+**Tests.** `test_fast_voter_keeps_its_thin_delegate` in `tests/simulation/test_thin_links.py`. 
+
+## The unregistered rate is fixed
+
+Nothing overtakes data that has left the process, so the only way to put a pong ahead is to keep the queue short. Four changes together do what the prototypes above did not:
+
+1. A server without a rate sends its first large fragment alone, with a ping behind it, and paces by the result (`uplink_probe.py`). The uplink meter's result comes too late for a vote that follows the start.
+2. A fragment that is still queued is not copied to another holder. The leader had taken the paced dispersal for a stall.
+3. The server states twice the time of one fragment in its pongs, which is the allowance that a registered rate gives it.
+4. It paces by the whole measured rate, which already excludes the headers.
+
+Simulated seconds for one round at 128 kbit/s, with the votes directly after the start:
+
+| peers, servers | before | 1 and 2 | and 3 | and 4 | false suspicions, before and after | uploads |
+| --- | ---: | ---: | ---: | ---: | --- | --- |
+| 8, 8 | 44 | 50 | 50 | 48 | 0, 0 | 0, 0 |
+| 9, 4 | 93 | 91 | 91 | 85 | 28, 2 | 10, 5 |
+| 10, 3 | 178 | 220 | 201 | 184 | 71, 11 | 24, 10 |
+| 12, 5 | 193 | 117 | 116 | 108 | 102, 2 | 39, 7 |
+| 16, 5 | 199 | 264 | 233 | 217 | 164, 19 | 18, 15 |
+| 16, 7 | 179 | 102 | 102 | 96 | 146, 19 | 51, 9 |
+| 20, 5 | 255 | 321 | 278 | 261 | 347, 38 | 28, 25 |
+
+Four of the seven had a false `no_quorum` before, and none after. Four are 2 to 9% slower; there, false suspicions had probably moved votes to idle servers. On 12 real peers with 5 servers, whose
+emulated queue is bounded, a round took 119 s before and 122 s after (one run each), so the gain is only for deep queues.
+
+**Wrong guesses.** The first probe took any pong for its answer. An earlier ping's pong then showed a fast link, so it now has an id. The timeout of 60 s for a delegate was blamed for the repeated
+uploads in the larger networks; without it, nothing changed.
+
+**Cost and limit.** A fast server without a rate waits one round trip, once in the life of its process. A rate that is registered too high is not probed.

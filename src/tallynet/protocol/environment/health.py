@@ -1,6 +1,6 @@
 """What this peer knows about each other one: a `PeerHealth` record, and one transition table.
 
-Only the failure detector applies events; every role reads the result. A state changes who is asked,
+Only peer_monitor.py applies events; every role reads the result. A state changes who is asked,
 and never a result. docs/protocol.md explains the states.
 """
 
