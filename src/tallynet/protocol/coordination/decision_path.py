@@ -20,9 +20,12 @@ from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.services.dispersal.disperser import Disperser
-from tallynet.protocol.services.routing.chunked_request import CHEAP_CHUNK_COUNT, compute_chunk_wait
+from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
+
+# After a longer transfer, a silent subtree is probably only slow, and copies would delay it.
+MAX_PUSHED_TRANSFER_SECONDS = 0.4
 
 
 class DecisionPath:
@@ -75,12 +78,12 @@ class DecisionPath:
         if self._cell_leader.is_leading:
             peers += [*self._cell.holders, *self._cell_leader.list_waiting_voters()]
         peers = [peer for peer in peers if peer in self._epoch.registry.acceptors]
-        orphans, servers = self._list_orphans(), self._epoch.registry.servers
+        entry = self._acceptor.find_entry(decision_hash) if self._silent_nodes else b""
+        orphans, servers = self._list_orphans(entry), self._epoch.registry.servers
         for peer in dict.fromkeys(peers):
             if peer != self._index and peer not in orphans:
                 self._outbox.send_message(peer, for_servers if peer in servers else self._decided)
         for peer in orphans:
-            entry = self._acceptor.find_entry(decision_hash)
             self._outbox.send_message(peer, replace(for_servers, entry=entry))
             self._outbox.count_mark(Mark.PROPOSAL_PUSHED)
 
@@ -104,11 +107,10 @@ class DecisionPath:
         self._probe_successors()
         self._check_overdue_decision()
 
-    def _list_orphans(self) -> list[int]:
-        """A large proposal may still be on its way to them, and is too costly to send twice."""
-        if not self._silent_nodes or self._relay.tail_count > CHEAP_CHUNK_COUNT:
-            return []
+    def _list_orphans(self, entry: bytes) -> list[int]:
         layout = self._epoch.layout
+        if not entry or len(entry) * layout.tree.seconds_per_byte > MAX_PUSHED_TRANSFER_SECONDS:
+            return []
         return [
             voter
             for voter in self._disperser.voters
