@@ -210,6 +210,15 @@ def test_relay_tree_has_the_acceptors_and_no_phone():
     assert layout.tree.inner_count == 1
 
 
+@pytest.mark.parametrize("height", [2, 16, 32, 48])
+def test_no_low_bandwidth_peer_proposes_if_every_server_is_a_worker(height):
+    members = [Member(i, b"", "", 0, UPLINKS_KBPS[i % 10], 0, "", i < 10) for i in range(200)]
+    layout = build_layout(Registry(tuple(members)))
+
+    assert members[layout.ranked[layout.placement.worker_count - 1]].uplink_kbps == 256
+    assert members[next(layout.iterate_proposers(height))].uplink_kbps >= 1_000
+
+
 def test_fanout_grows_until_every_relay_is_fast():
     members = [
         Member(i, b"", "", 0, UPLINKS_KBPS[i % 10], 0, "", i % 50 < 20) for i in range(1_000)

@@ -187,7 +187,8 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
     relays = placement.ranked[: placement.relay_count]
     is_relay = np.isin(cell.holders, relays).tolist()
     proposer = placement.ranked[
-        (placement.worker_count - 1 - get_proposer_offset(height)) % placement.worker_count
+        (placement.worker_count - 1 - get_proposer_offset(placement, height))
+        % placement.worker_count
     ]
     busy_peers = (cell.get_first_leader(height), proposer)
     holders = [peer for peer in cell.holders[::-1] if peer not in busy_peers] or [*cell.holders]

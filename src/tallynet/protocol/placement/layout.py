@@ -45,8 +45,9 @@ SOURCE_ROTATION_SECONDS = 120
 CONNECTED_LEADER_COUNT = 3
 
 
-def get_proposer_offset(height: int) -> int:
-    return height // HEIGHTS_PER_ROTATION % PROPOSER_COUNT
+def get_proposer_offset(placement: Placement, height: int) -> int:
+    offsets = placement.proposer_offsets
+    return offsets[height // HEIGHTS_PER_ROTATION % len(offsets)]
 
 
 def rotate_items(items: Sequence[int], offset: int) -> Iterator[int]:
@@ -293,7 +294,7 @@ class Layout:
         return self.iterate_workers(peer + int(now // SOURCE_ROTATION_SECONDS))
 
     def iterate_proposers(self, height: int) -> Iterator[int]:
-        return self.iterate_workers(get_proposer_offset(height))
+        return self.iterate_workers(get_proposer_offset(self.placement, height))
 
     def iterate_repairers(self, height: int, cell_index: int, fragment_index: int) -> Iterator[int]:
         """Yield this layout's holders in the order in which they repair a fragment of `height`.

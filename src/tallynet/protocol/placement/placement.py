@@ -7,7 +7,7 @@ the peers that have become unreachable. See journal/decisions/scale.md.
 
 import math
 from collections.abc import Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import Any, TypeVar
 
 import numpy as np
@@ -142,6 +142,17 @@ class Placement:
     def ranked(self) -> Indices:
         """The peer indices of `ranked_ordinals`."""
         return self.registry.members.peers[self.ranked_ordinals]
+
+    @cached_property
+    def proposer_offsets(self) -> list[int]:
+        """The workers that propose in turn, counted from the last.
+
+        In a fleet with few servers, the last ones can have low bandwidth. Faster ones then propose,
+        although they relay too.
+        """
+        rates = self.list_rates(self.ranked_ordinals[: self.worker_count])[::-1]
+        offsets = np.flatnonzero(rates >= LOW_BANDWIDTH_KBPS)[:PROPOSER_COUNT].tolist()
+        return offsets if offsets and rates.min() < LOW_BANDWIDTH_KBPS else [*range(PROPOSER_COUNT)]
 
     @property
     def has_undersized_cells(self) -> bool:

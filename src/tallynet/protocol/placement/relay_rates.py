@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.placement import (
     MAX_FANOUT_FACTOR,
-    PROPOSER_COUNT,
     Indices,
     Mask,
     Placement,
@@ -35,11 +34,11 @@ def plan_relay_tree(
     actual = _round_rates(placement.list_rates(owners))
     node_count, worker_count = len(placement.registry.acceptors), placement.worker_count
     count = min(placement.relay_count, (node_count - 1) // settings.relay_fanout)
-    first_proposer = max(0, worker_count - PROPOSER_COUNT)
-    root_kbps = int(planned[first_proposer:worker_count].mean())
+    proposers = worker_count - 1 - np.array(placement.proposer_offsets[:worker_count])
+    root_kbps = int(planned[proposers].mean())
     if count and node_count > MAX_FANOUT_FACTOR * settings.relay_fanout * (count + 1):
         is_idle = node_count * planned < MIN_CHILD_COUNT * planned.sum()
-        is_idle[first_proposer:worker_count] = True
+        is_idle[proposers] = True
         is_idle[len(owners) - placement.cell_count * placement.leader_count :] = True
         is_idle[:count] = False
         planned[is_idle] = _IDLE_KBPS
