@@ -64,6 +64,33 @@ def test_backlog_skips_earlier_rounds(network, phone):
     assert np.array_equal(phone.read_labels(5), network.labels[5].vector)
 
 
+def omit_labels(network):
+    network.intercept_answers(
+        "state", lambda _, build_answer: replace(build_answer(), transfer=None, payload=None)
+    )
+
+
+@pytest.mark.parametrize("are_labels_restored", [False, True])
+def test_backlog_passes_the_last_round_without_its_lost_labels(network, phone, are_labels_restored):
+    phone.set_vote(2, VOTE)
+    network.decide_round(1, is_final=False)
+    omit_labels(network)
+    assert phone.run_visit(backlog=1)[-1] == "CONFIRMED"
+    network.decide_round(1, is_final=True)
+    if not are_labels_restored:
+        omit_labels(network)
+    assert phone.run_visit(backlog=1) == ["labels 1 7"] * are_labels_restored + ["VOTED"]
+    assert np.array_equal(network.votes[2], VOTE)
+    network.decide_round(2, is_final=True)
+    assert "labels 2 7" in phone.run_visit(backlog=1)
+
+
+def test_result_without_labels_is_refused_without_a_backlog(network, phone):
+    network.decide_round(1, is_final=True)
+    omit_labels(network)
+    assert phone.run_visit() == ["labels 1 7", "NOT_VOTED"]
+
+
 def test_stored_vote_is_sent_again_after_a_failure_and_after_an_abort(network, phone):
     phone.set_vote(1, VOTE)
     end_visit_at(network, "vote")

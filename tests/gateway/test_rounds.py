@@ -439,9 +439,6 @@ def test_lost_labels_are_reported_and_can_be_skipped():
     assert reply.statement.round_number == KEYFRAME_INTERVAL
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hang-311: a result is served only with its labels"
-)
 def test_phone_can_skip_the_last_final_round_if_its_labels_and_its_tally_are_lost():
     fleet = Fleet(server_count=4)
     fleet.run_round(1)
@@ -455,6 +452,8 @@ def test_phone_can_skip_the_last_final_round_if_its_labels_and_its_tally_are_los
     phone = fleet.create_phone(fleet.phones[0].index)
     (reply,) = fleet.send_with_failover([phone], lambda p: p.build_state_request(0, backlog=1))
     assert reply.code == "200"
+    assert (reply.statement.round_number, reply.body.transfer) == (1, None)
+    assert fleet.send_request(phone, 0, phone.build_state_request(0)).code == "labels_lost"
 
 
 def test_confirmations_of_removed_phones_do_not_count():

@@ -69,9 +69,9 @@ def _verify_old_result(session: Session, answer: Body, round_number: int) -> tup
 
 def _build_query(state: PhoneState, backlog: int | None) -> dict[str, int | str]:
     query: dict[str, int | str] = {"after": state.last_final_round}
-    if state.final_result:
+    if state.final_result and state.final_result.payload:
         query["base"] = 1
-    if state.decided_result:
+    if state.decided_result and state.decided_result.payload:
         query["decided"] = 1
     if backlog:
         query["backlog"] = backlog
@@ -92,11 +92,14 @@ def _accept_result(session: Session, answer: Body, backlog: int | None) -> None:
     is_final, is_next = isinstance(result, FinalResult), result.round_number == next_round
     if not (is_next or (backlog and is_final and result.round_number > next_round)):
         raise VerificationError(f"round_number is {result.round_number}; expected {next_round}")
-    if is_next and state.decided_result:
-        if not is_final:
-            return
-        held = HeldResult(certificate, state.decided_result.payload)
+    decided = state.decided_result if is_next else None
+    if decided and not is_final:
+        return
+    if decided and decided.payload:
+        held = HeldResult(certificate, decided.payload)
         held.decode_labels()
+    elif backlog and answer.transfer is None:
+        held = HeldResult(certificate, b"")
     else:
         held = HeldResult(certificate, _assemble_labels(session, result, answer))
     state.add_result(held)

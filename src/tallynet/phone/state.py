@@ -40,7 +40,7 @@ def decode_result(certificate: Signed) -> Result:
 
 class HeldResult(Struct, frozen=True):
     certificate: Signed
-    payload: bytes  # its verified labels, without a base
+    payload: bytes  # its verified labels, without a base; empty if the servers have lost them
 
     @property
     def statement(self) -> Result:
@@ -145,7 +145,7 @@ class PhoneState(Struct, kw_only=True):
         self._discard_open_round()
         if isinstance(result.statement, FinalResult):
             self.last_final_round, self.final_result = round_number, result
-            self.has_undelivered_labels = True
+            self.has_undelivered_labels = bool(result.payload)
         else:
             self.decided_result = result
 

@@ -40,7 +40,8 @@ class VoteUploader:
 
     async def _send_vote(self, url: str) -> Body:
         signed, state = self._session.sign_statement(self._statement), self._session.state
-        if (base := state.final_result) and base.statement.task == self._vote.task:
+        base = state.final_result
+        if base and base.payload and base.statement.task == self._vote.task:
             codec = PayloadCodec(self._vote.task, base.decode_labels().vector)
             if len(difference := codec.encode_payload(self._content)) < len(self._vote.payload):
                 try:

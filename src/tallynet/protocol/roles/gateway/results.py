@@ -56,6 +56,10 @@ class Results:
     def get_payload(self, round_number: int, has_base: bool) -> tuple[Transfer, bytes]:
         return self._get_payload(round_number, has_base and round_number > 1)
 
+    def are_labels_lost(self, round_number: int) -> bool:
+        is_here = self._labels.has_labels(round_number)
+        return not is_here and round_number in self._list_lost_rounds()
+
     def find_certificate(self, round_number: int, is_final: bool) -> Signed | None:
         """Return one that this server has collected under the newest list. It needs no quorum."""
         key = (_build_subject(round_number, is_final), self._view.server_list.sequence)

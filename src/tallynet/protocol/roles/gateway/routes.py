@@ -170,7 +170,7 @@ class Routes:
 
     def _handle_state(self, request: _Request) -> None:
         parameters, status = request.parameters, self._view.get_status()
-        oldest_round = status.last_final_round - parameters.backlog + 1
+        oldest_round = status.last_final_round - parameters.backlog + 1 if parameters.backlog else 0
         round_number = max(parameters.after + 1, oldest_round)
         if round_number > status.last_decided_round:
             self._check_availability()
@@ -178,7 +178,10 @@ class Routes:
             return
         sections: dict[str, Any] = {"status": status}
         is_next = round_number == parameters.after + 1
-        if not (is_next and parameters.decided):
+        # No later final round exists to which `backlog` could skip.
+        may_skip = parameters.backlog is not None and round_number >= status.last_final_round
+        is_skipped = may_skip and self._results.are_labels_lost(round_number)
+        if not (is_skipped or (is_next and parameters.decided)):
             has_base = is_next and bool(parameters.base)
             transfer, payload = self._results.get_payload(round_number, has_base)
             if parameters.payload == transfer.payload_digest.hex():

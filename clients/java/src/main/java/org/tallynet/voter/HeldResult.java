@@ -14,6 +14,11 @@ final class HeldResult {
         statement = new Records.Result(new Signed(certificate).statement);
     }
 
+    /** Returns false for null, and for a result whose labels the servers have lost. */
+    static boolean hasLabels(HeldResult held) {
+        return held != null && held.payload.length > 0;
+    }
+
     PayloadCodec.Content decodeLabels() throws FormatException {
         return decodeLabels(statement, payload, null);
     }

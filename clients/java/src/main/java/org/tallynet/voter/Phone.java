@@ -89,11 +89,13 @@ public final class Phone {
         }
     }
 
-    /** Returns the labels of the last final round that the phone holds, or null. */
+    /** Returns the labels of the last final round that the phone holds, or null without them. */
     public Labels getLabels() throws IOException {
         try (PhoneState state = openState()) {
             HeldResult held = state.finalResult;
-            return held == null ? null : new Labels(held.statement, held.decodeLabels());
+            return HeldResult.hasLabels(held)
+                    ? new Labels(held.statement, held.decodeLabels())
+                    : null;
         }
     }
 

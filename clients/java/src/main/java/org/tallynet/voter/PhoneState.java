@@ -95,7 +95,7 @@ final class PhoneState implements Closeable {
         if (result.statement.isFinal()) {
             finalResult = result;
             lastFinalRound = roundNumber;
-            hasUndeliveredLabels = true;
+            hasUndeliveredLabels = HeldResult.hasLabels(result);
         } else {
             decidedResult = result;
         }

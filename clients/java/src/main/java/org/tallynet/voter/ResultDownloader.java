@@ -44,8 +44,8 @@ final class ResultDownloader {
 
     private String buildQuery() {
         String query = "&after=" + state.lastFinalRound;
-        query += state.finalResult == null ? "" : "&base=1";
-        query += state.decidedResult == null ? "" : "&decided=1";
+        query += HeldResult.hasLabels(state.finalResult) ? "&base=1" : "";
+        query += HeldResult.hasLabels(state.decidedResult) ? "&decided=1" : "";
         query += backlog == 0 ? "" : "&backlog=" + backlog;
         if (state.downloadDigest != null) {
             query += "&payload=" + Crypto.formatHex(state.downloadDigest);
@@ -71,9 +71,11 @@ final class ResultDownloader {
             return;
         }
         byte[] payload;
-        if (isHeld) {
+        if (isHeld && HeldResult.hasLabels(state.decidedResult)) {
             payload = state.decidedResult.payload;
             HeldResult.decodeLabels(result, payload, null);
+        } else if (backlog > 0 && !body.hasSection(Body.TRANSFER)) {
+            payload = new byte[0];
         } else {
             payload = assembleLabels(result, body);
         }

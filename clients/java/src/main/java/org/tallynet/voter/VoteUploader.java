@@ -38,7 +38,7 @@ final class VoteUploader {
                         Crypto.computeVectorDigest(vote.vector), state.voteTask);
         byte[] signed = Signed.signStatement(statement, voter, key);
         HeldResult base = state.finalResult;
-        if (base != null && base.statement.task.equals(state.voteTask)) {
+        if (HeldResult.hasLabels(base) && base.statement.task.equals(state.voteTask)) {
             byte[] difference =
                     PayloadCodec.encodePayload(state.voteTask, vote, base.decodeLabels().vector);
             try {
