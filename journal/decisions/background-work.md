@@ -29,6 +29,13 @@ The proposer ran two folds, the newest first, and replaced each after 60 s. On t
 - Rounds that have just ended are demanded at once too. Their executors then encode the tallies that they still have in memory, and need no recount later.
 - One more old round takes turns with the others, so a blocked fold blocks no other.
 
+## A lost executor
+
+A fold does not replace a slice's holder at once, since the substitute rebuilds every vote. It used to wait for *any* executor, for 60 s within a height and 5 minutes in all. Between frequent rounds, one device that was gone for good
+therefore held a round's votes for 5 minutes, although the second MERGE executor had the same tally in memory. The fold now asks that standby as soon as the first one is suspected. The standby still fetches no vote until 60 s after the round.
+
+The first version of that rebuilt every vote anyway: a new COUNT job set its own demand, which the request then took for a client's read.
+
 ## When work yields
 
 `transfer_gate.py` knows three phases. *Closing* lasts from the last 15% of a cell's votes until 2 s after the decision, or until the next round's votes arrive.
@@ -48,3 +55,19 @@ Wrong guesses:
 - With the 2 s after a decision always closing, rounds of under 2 s had no voting phase at all.
 - The proposer's own queries for a new height overtook the decision, so keepers answered for the old height, and the repeat came after 4 s. Old rounds then never ended between short rounds. A keeper now keeps such a query until it has the decision.
 - The driver reported its work at the decision, and only waited afterwards. That alone made the proposer poll the fleet during the labels' delivery.
+
+## Result
+
+| simulated | before | now |
+| --- | --- | --- |
+| 7 servers at 256 kbit/s without a stated rate, 14 rounds of 10,000 probes | not all sums after 600 s | all, in order; then 14 concurrent reads without two servers |
+| longest queue behind a share or a reply, at 64 kbit/s | 8.6 s | under 1 s |
+
+On 300 real peers, a trace of `live_fleet` (seed 11, 5 rounds) has no blob message between the last submit and the last labels. In `keyboard`, whose rounds followed each other after 3 s, the end of the previous fold
+still arrived in the first second of two rounds of nine (438 and 134 KB in all), and never after the cell had closed.
+
+## Not done
+
+- A recount after a restart keeps its share of the CPU (a third, in steps of about 10 ms) while a round closes. Client reads use the same work, and would wait too.
+- The partial tallies of a recount travel in pages of up to 262,144 entries, not in windows.
+- A keeper answers whenever it is asked. Only the writer's or the requester's phase pauses a transfer, and cells close at slightly different times.

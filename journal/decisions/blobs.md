@@ -8,6 +8,8 @@ always-on peers, on 5 servers and on 1,000, and no peer's fan-in may grow with t
 
 ## Keepers
 
+This section describes the first design. [One group](keeper-group.md) has since replaced the four, and [another entry](background-work.md) the pacing below.
+
 A sum is cut into *blobs* of up to 256 KB that are named by their SHA-256. A blob's hash selects one of 4 groups of up to 32 *keepers*, and any quarter
 of a group rebuilds it. A group of up to 7 stores whole copies.
 
@@ -106,13 +108,5 @@ pings about 1.5, vote ids 0.4. The tally has 144 parts and about 4.7 MB, since s
 
 ## Not done
 
-- **Fewer, larger parts.** The STORE tasks follow the MERGE tasks, whose number grows with the fleet: 2,046 at 40,000 peers that are all servers (calculated), of which a keeper then
-  hears from a quarter. That breaks the bound on fan-in, though not at one moment. With one cell there are too few, so each uploads several V. A stage that regroups the tally into 64 or 128 parts would fix both,
-  for one more copy of the tally. To reach 20% as well, groups of 64 with 26 data fragments that all have their share would fail as rarely, at 2.5 times the blob.
-- **Vote repair is not deleted.** It still protects the batches that are in no sum yet: those of the open round, and a final round for about 40 s. To delete it, a holder that lacks
-  its fragments of a batch must instead ask the proposer for a fold and report the round until that is recorded, and a leaving holder must wait for the same. `repair_queue.py`,
-  `share_confirmations.py`, `loss_probe.py` and the assignment of repairers then go. The rebuild of votes that only repairers hold must stay, for the upgrade from format 6.
-  The tests with the fixture `unrecorded_sums` go with them; `test_sum_retention.py` has their faults for sums.
-- The rebuild of votes for a fold is not paced. An executor that has lost its disk fetches every vote of its cell, which on uplinks of 64 kbit/s delays the proofs of freshness by over 90 s.
 - Earlier sums of an open round are deleted only with its final sum. A fold in progress can share a blob with them, and no peer knows its blobs.
 - A substitute that is no keeper deletes superseded blobs only when their round expires.

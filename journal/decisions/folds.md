@@ -24,7 +24,8 @@ tally, and MANIFEST gathers the blob hashes and the digests. The root compares t
 `Final.tally_digest` before anything is recorded. The peers keep their tallies across the decision,
 so a fold counts and merges nothing again, and no complete tally travels except as blobs.
 
-**The proposer drives.** It begins 1 s after a decision, with the newest rounds, two at a time. The
+**The proposer drives.** At first it began 1 s after a decision, with the newest rounds, two at a time
+([now](background-work.md#the-oldest-round-first) the oldest goes first). The
 next decision records what is stored. If none comes within 30 s, a checkpoint does. Each later
 candidate checks on the fold 60 s after the one before it.
 
@@ -51,8 +52,7 @@ candidate checks on the fold 60 s after the one before it.
 
 - With 1,000 peers of which 60% are behind NAT, a round has only 24 parts. In the simulator the mean
   peer then sent 35 to 40 KB of blobs a round, about twice the coded tally, and the worst STORE
-  executor up to 35 V. The cause of the factor of two is not traced. More STORE tasks than digest
-  parts would spread the load.
+  executor up to 35 V. That was later [traced and removed](keeper-group.md).
 - A tally stays in memory for 80 s after its `Final`, and for at most three heights. A fold that is
   delayed for longer, or whose executor is lost, counts again. With holders absent, that rebuilds
   votes: an earlier build sent 160 KB a peer in one such simulated round.

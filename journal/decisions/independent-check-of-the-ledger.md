@@ -6,7 +6,7 @@ It records every request and answer on real processes while they fail, and check
 repository, and imports no `tallynet` code; this entry says how to rebuild it.
 
 **On `cd69f93`, no run lost data or gave a wrong answer.** Two wrong answers on earlier commits were found and fixed. One weakness
-[remains](#sums-on-thin-links): thin links store tallies much later than documented.
+[remained](#sums-on-thin-links), and was [fixed later](background-work.md): thin links stored tallies much later than documented.
 
 ## Promises and their rules
 

@@ -6,6 +6,8 @@ import random
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.keepers import (
     MAX_SMALL_GROUP_SIZE,
@@ -13,6 +15,7 @@ from tallynet.protocol.placement.keepers import (
     ToleratedLoss,
     compute_tolerated_loss,
 )
+from tallynet.protocol.placement.task_graph import TaskKind
 from tallynet.protocol.records.blob import (
     DATA_FRAGMENT_COUNT,
     FRAGMENT_INDICES,
@@ -75,6 +78,17 @@ def test_corrupt_share_needs_two_spare_ones(position):
     for index in indices[8 * position : 8 * position + 8]:
         fragments[index] = bytes(len(fragments[index]))
     assert rebuild_blob(hash_blob(data), fragments) == data
+
+
+def test_fold_of_40_000_servers_has_a_bounded_fan_in():
+    genesis = build_genesis(
+        Settings(probe_count=50_000, class_count=2), list(map(build_member, range(40_000)))
+    )
+    graph = History(genesis, Disk(EmptyStorage())).epoch.graph
+    writers = [edge.task for edge in graph.list_inputs(graph.fold_root)]
+    assert {graph.get_kind(task) for task in writers} == {TaskKind.STORE}
+    assert len(graph.tally_part_starts) > 1_000 and len(writers) <= 64
+    assert max(len(graph.list_inputs(task)) for task in writers) <= 64
 
 
 def test_fragments_keep_their_format():
