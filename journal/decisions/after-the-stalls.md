@@ -29,7 +29,7 @@ The same workload on new seeds. The host had other load, and the link emulator w
 | 9303 | 19.8, 16.3, 12.7, 13.5 | 4.6, 3.7, 3.4, 3.1, 3.0, 2.7 \* | 217, 199, 225, 216 |
 
 In rounds 3 and 4 of seed 9302, one peer still downloaded 11.8 and 10.5 MB, against about 2 MB elsewhere. That run was the candidate's most disturbed one, and was not traced.
-Nor was the round of 10.4 s on seed 9301.
+Nor was the round of 10.4 s on seed 9301. The peaks were [traced later](background-work.md#one-peer-downloaded-11-to-19-mb), in the simulator.
 
 ## Small changes
 

@@ -22,6 +22,20 @@ That bounds the delay of any other message without a timer, and the link is othe
 The rebuild of votes for a decided height has the same window (`rebuild_window.py`), and asks no spare holder if a fragment is the whole vote. Before, a wiped holder asked five holders for every vote at once.
 My first version paced only a `Final`'s own height. The trace showed that the traffic came from an earlier batch of that round; with that paced too, the round of that test ended after 331 s instead of 486 s (simulated).
 
+## One peer downloaded 11 to 19 MB
+
+[Real runs](after-the-stalls.md) at 1,000 peers had shown that in a few rounds, with up to 16 s of CPU time. I could not repeat those runs, so I simulated the earlier code with 400 peers and 22% dropouts (seed 2), and counted
+each peer's `FragmentsReply` bytes by height and by cause. The worst peer downloaded 2.9 MB in one round, and five others 1.4 to 2.4 MB. All of it was for a round that was already final:
+
+1. Vote repair, and a fold's substitute for a slice, asked other holders to rebuild hundreds of votes.
+2. Each of those rebuilt up to 400 KB of votes at once. That filled its own downlink, so every source looked late.
+3. A late source is replaced by a further one, so in the end nearly all holders answered. With fourfold parity, 30 votes took 90 KB each.
+
+The real peaks would be 120 to 210 such votes. That fits, but it is an inference. My first guess, keepers that rebuild whole blobs, was a real but smaller cost.
+
+Vote repair is [deleted](votes-are-folded.md). For a final round, a peer now rebuilds at most 32 KB of votes at a time, and a source is late only after 4 s. In `test_rebuild_for_a_fold_fetches_each_vote_about_once`, a vote took about 2.4 times
+its size before, and 1.3 times now. The open round still hedges, and can still amplify in this way.
+
 ## The oldest round first
 
 The proposer ran two folds, the newest first, and replaced each after 60 s. On thin links neither ended in that time. Now each writer sends the blobs of the oldest round first, and the proposer never drops that round.

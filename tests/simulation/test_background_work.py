@@ -4,12 +4,13 @@ from collections import Counter, defaultdict
 
 import pytest
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.blobs import BlobReply, BlobRequest, StoreBlob
 from tallynet.protocol.messages.relay import RelayReply
-from tallynet.protocol.messages.tallying import RestoreRequest, TaskResult
+from tallynet.protocol.messages.tallying import FragmentsReply, RestoreRequest, TaskResult
 from tallynet.protocol.placement import task_graph
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.simulation.link import LinkClass
@@ -111,6 +112,30 @@ def test_fold_and_repair_queue_under_a_second_on_a_thin_link(is_wiped):
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     assert count_stored_bytes(simulation, 4) > 30_000
     assert max(queue_seconds) < 1
+
+
+def test_rebuild_for_a_fold_fetches_each_vote_about_once():
+    members = [build_member(i, 8_000, accepts_inbound=i < 16) for i in range(60)]
+    genesis = build_genesis(Settings(probe_count=10_000, class_count=32_000), members)
+    links = (LinkClass(1, 8_000, 250, 10),)
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=FIXED_RATES, links=links))
+    start_peers(simulation, range(60))
+    cell = simulation.chain.epoch.layout.cells[0]
+    run_round(simulation, range(60))
+    pairs = (cell.list_slice_holders(index, NO_PEERS) for index in range(cell.slice_count))
+    proposer = get_status(simulation, 0).proposer
+    simulation.stop_peers(next(pair for pair in pairs if proposer not in pair))
+    counts = Counter()
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: counts.update(
+            message.voter
+            for message in frame
+            if type(message) is FragmentsReply and not message.is_restored
+            for _ in message.fragments
+        )
+    )
+    wait_for_sums(simulation, ERASURE_SECONDS)
+    assert len(counts) > 30 and counts.total() <= 1.5 * cell.slice_count * len(counts)
 
 
 def test_no_blob_travels_while_a_proposal_is_undecided():

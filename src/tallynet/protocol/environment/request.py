@@ -113,20 +113,26 @@ class PendingRequest:
     # Several recipients at once
 
     def select_recipients(
-        self, sources: Iterable[int], first_delay: float | None = None, count: float = math.inf
+        self,
+        sources: Iterable[int],
+        first_delay: float | None = None,
+        count: float = math.inf,
+        is_urgent: bool = True,
     ) -> list[int]:
         """Await the answers of `count` reachable sources, and of another one for each late one.
 
         Return those to which a message is due. `first_delay` grows for a source on a slow link.
+        Unless the request `is_urgent`, a source is late only when its message is repeated.
         """
         detector, recipients = self._detector, []
+        timeout = detector.hedge_timeout_seconds if is_urgent or not first_delay else first_delay
         for peer in self.await_sources(sources):
             link_delay = detector.delays.get_delay(peer)
             if self.is_due(peer, peer, None if first_delay is None else first_delay + link_delay):
                 recipients.append(peer)
             if count < math.inf:
                 time = self._request_times.setdefault(peer, self._clock.now) + link_delay
-                count -= not self._clock.check_deadline(time + detector.hedge_timeout_seconds)
+                count -= not self._clock.check_deadline(time + timeout)
                 if count <= 0:
                     break
         return recipients

@@ -44,6 +44,7 @@ from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 SPARE_FRAGMENT_COUNT = 4
 # One peer fetches at most this much for unfinished rebuilds, or one vote. Later ones wait.
 MAX_REBUILD_BYTES = 400_000
+MAX_BACKGROUND_REBUILD_BYTES = 32_000  # the same for a final round
 
 
 @dataclass(eq=False)
@@ -233,7 +234,8 @@ class FragmentReconstruction:
         """Return those above the budget. A failed rebuild keeps its share until it expires."""
         pending = [rebuild for rebuild in self._rebuilds.values() if rebuild.is_pending]
         vote_bytes = self._store.estimate_fragment_bytes() * self._epoch.layout.slice_count
-        return pending[max(1, MAX_REBUILD_BYTES // max(1, vote_bytes)) :]
+        limit = MAX_REBUILD_BYTES if self._store.is_round_open else MAX_BACKGROUND_REBUILD_BYTES
+        return pending[max(1, limit // max(1, vote_bytes)) :]
 
     def _iterate_sources(
         self, cell: Cell, voter: int, vote_id: VoteId, restore: PendingRequest
@@ -275,7 +277,9 @@ class FragmentReconstruction:
             spare_count = min(spare_count, slice_count // spare_count)
         count = max(1, spare_count + max(0, slice_count - len(rebuild.fragments)))
         sources, delay = self._iterate_holders(rebuild), self._timing.transfer_timeout_seconds
-        for peer in rebuild.search.select_recipients(sources, delay, count):
+        for peer in rebuild.search.select_recipients(
+            sources, delay, count, self._store.is_round_open
+        ):
             heights = (self._store.current_height, self._epoch.height)
             request = FragmentsRequest(*heights, rebuild.voter, rebuild.vote_id)
             self._outbox.send_message(peer, request)
