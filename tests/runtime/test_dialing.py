@@ -78,9 +78,9 @@ async def test_dial_passes_addresses_that_refuse_or_do_not_answer():
 
 
 def test_loopback_source_is_not_used_for_another_machine():
-    assert Dialer(["127.0.1.1"], is_source_required=False)._select_source(FOREIGN_ADDRESS) is None
+    assert Dialer(["127.0.1.1"], is_source_required=False).select_source(FOREIGN_ADDRESS) is None
     with pytest.raises(OSError, match=r"\(127.0.1.1\) can reach .* no loopback address"):
-        Dialer(["127.0.1.1"], is_source_required=True)._select_source(FOREIGN_ADDRESS)
+        Dialer(["127.0.1.1"], is_source_required=True).select_source(FOREIGN_ADDRESS)
 
 
 def test_own_name_on_loopback_is_refused_only_if_the_network_is_elsewhere(dns):
