@@ -99,9 +99,16 @@ _intermittent_membership = configure_model(
 )
 _partition = configure_model("partition", N=5)
 _partition_with_removal = configure_model("partition", N=5, REMOVED_PEERS={3, 4})
-_partition_with_expiry = configure_model("partition", "WITH_EXPIRY", N=5)
+_partition_with_expiry = configure_model(
+    "partition", "WITH_EXPIRY", N=5, INTERMITTENT_PEERS={1, 2, 3, 4}
+)
 _half_with_expiry = configure_model(
-    "partition", "WITH_EXPIRY", N=8, MINORITY={0, 1, 2, 3}, INTERMITTENT_PEERS=set(range(1, 8))
+    "partition",
+    "WITH_EXPIRY",
+    N=8,
+    MINORITY={0, 1, 2, 3},
+    INTERMITTENT_PEERS=set(range(1, 8)),
+    LAST_ROUND=2,
 )
 _one_upload = configure_model("ledger", VOTES={0}, UPLOADS=1)
 _two_uploads = configure_model("ledger", VOTES={0})
@@ -288,6 +295,7 @@ LARGE_SEARCHES = [
         "freshness", BALLOTS=3, ROLLBACK_PEERS={0, 3}, WIPE_PEERS={3}, **_ONE_INTERMITTENT_PEER
     ),
     configure_model("partition", N=7, MINORITY={0, 1, 2}),
+    configure_model("partition", "WITH_EXPIRY", N=5),
     configure_model("cell_log", N=3, LOG_LIMIT=3),
     configure_model(
         "cell_log", ONE_KIND, "WITH_KNOWN_LOG", INITIAL, N=3, BALLOTS=3, ROLLBACK_PEERS={0}

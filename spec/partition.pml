@@ -22,7 +22,9 @@
 #ifndef REMOVED_PEERS
 #define REMOVED_PEERS 0 /* the minority may remove them, without a confirmed loss */
 #endif
-#define LAST_ROUND 3
+#ifndef LAST_ROUND
+#define LAST_ROUND 3 /* it is not decided */
+#endif
 
 #define IS_60_PERCENT(set, members) (5 * COUNT((set) & (members)) >= 3 * COUNT(members))
 

@@ -2,11 +2,16 @@
 
 import json
 
+import numpy as np
 import pytest
 
+from tallynet import embedding
 from tallynet.cluster.enrollment import Certificates
 from tallynet.cluster.manifest import load_cluster
+from tallynet.embedding import EmbeddedPeer
+from tallynet.phone import reads
 from tallynet.runtime.documents import read_document
+from tallynet.runtime.service import serve_until_cancelled
 from tests.cluster.support import (
     CLASS_COUNT,
     HANG_TIMEOUT_SECONDS,
@@ -118,7 +123,7 @@ def test_phone_serves_results_expires_and_returns(tmp_path, free_ports):
             assert round_number < 10
         assert [member.index for member in phone.get_members().members] == list(range(6))
         assert phone.get_decision(record.height) == server.get_decision(record.height)
-        assert (phone.get_tally(round_number) != server.get_tally(round_number)).nnz == 0
+        assert np.array_equal(*(item.get_tally(round_number).counts for item in (phone, server)))
 
         run_command("cluster", "start", directory, "--peer=6")
         submit_votes(clients, round_number + 1)
@@ -126,5 +131,48 @@ def test_phone_serves_results_expires_and_returns(tmp_path, free_ports):
         record = phone.get_record(round_number + 1, HANG_TIMEOUT_SECONDS)
         assert record.registered_count == 7
         run_command("audit", directory, f"--round={round_number + 1}")
+    finally:
+        run_command("cluster", "stop", directory)
+
+
+@pytest.mark.parametrize("forged_path", ["/v1/rounds/1", "/v1/decisions/"])
+def test_phone_refuses_a_forged_record(tmp_path, free_ports, monkeypatch, forged_path):
+    create_network(tmp_path, free_ports, 2, 3)
+    cluster = load_cluster(directory := tmp_path / "network")
+    read_target, forged_targets = reads.read_target, []
+
+    async def forge_once(target, *arguments):
+        response = await read_target(target, *arguments)
+        if target.startswith(forged_path) and not forged_targets:
+            forged_targets.append(target)
+            body = bytes(response.body).replace(b'"participants":[0,', b'"participants":[')
+            return response._replace(body=body + b" ")
+        return response
+
+    try:
+        run_command("cluster", "start", directory, "--peer=0", "--peer=1")
+        with EmbeddedPeer(directory / "peers/0002") as phone:
+            submit_votes({2: phone.client}, 1)
+            submit_votes(create_clients(cluster.select_peers([0, 1])), 1)
+            phone.client.get_labels(1, timeout=HANG_TIMEOUT_SECONDS)
+            monkeypatch.setattr(reads, "read_target", forge_once)
+
+            record = phone.client.get_record(1, HANG_TIMEOUT_SECONDS)
+
+        assert forged_targets and record == cluster.peers[0].create_client().get_record(1)
+    finally:
+        run_command("cluster", "stop", directory)
+
+
+def test_handshake_refuses_a_phone_that_runs_as_a_peer(tmp_path, free_ports, monkeypatch):
+    create_network(tmp_path, free_ports, 1, 2)
+    cluster = load_cluster(directory := tmp_path / "network")
+    monkeypatch.setattr(embedding, "select_service", lambda _: serve_until_cancelled)
+    log_path = cluster.get_log_path(cluster.peers[0])
+    try:
+        run_command("cluster", "start", directory, "--peer=0")
+        with EmbeddedPeer(directory / "peers/0001") as phone:
+            wait_until(lambda: "peer 1 is a phone" in log_path.read_text())
+            assert phone.client.get_status().state == "catching_up"
     finally:
         run_command("cluster", "stop", directory)

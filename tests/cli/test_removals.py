@@ -56,11 +56,19 @@ def submit_removals(cluster, peer_directory, *arguments, exit_code=0):
 
 
 @contextlib.contextmanager
-def run_new_server(cluster, directory, port):
+def run_new_server(cluster, directory, port, is_only_gateway=False):
     run_operator_command("sign", cluster, create_request(directory, port))
     run_command("membership", "install", directory, cluster.directory / "sign")
+    request_path = directory / "gateway-request.json"
+    if is_only_gateway:
+        run_command("gateway", "enable", directory)
+        output = ("--output", directory / "gateway.crt")
+        run_command("gateway", "certify", cluster.directory, request_path, *output)
     with EmbeddedPeer(directory) as server:
         server.wait_until_ready(HANG_TIMEOUT_SECONDS)
+        if is_only_gateway:
+            for change in (f"--add={request_path}", "--remove=0"):
+                run_command("gateway", "publish", cluster.directory, directory, change)
         yield Client.from_peer_directory(directory)
 
 
@@ -109,7 +117,7 @@ def test_phone_that_slept_through_a_replacement_learns_the_new_server_from_the_o
     sleeping_fleet, tmp_path, free_ports
 ):
     old_server, phone = sleeping_fleet.peers[:2]
-    with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4]) as client:
+    with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4], True) as client:
         output = submit_removals(sleeping_fleet, tmp_path / "server", 0)
         assert "peers 1, 2, 3 may know only the servers that this batch removes" in output
         assert "a decision has recorded" in output
@@ -251,7 +259,7 @@ def test_wiped_phone_finds_the_server_that_has_replaced_the_first(
     sleeping_fleet, tmp_path, free_ports
 ):
     directory = sleeping_fleet.get_peer_directory(sleeping_fleet.peers[1])
-    with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4]):
+    with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4], is_only_gateway=True):
         with EmbeddedPeer(directory) as phone:
             phone.wait_until_ready(HANG_TIMEOUT_SECONDS)
         replace_first_server(sleeping_fleet, tmp_path / "server")
@@ -281,7 +289,8 @@ def test_device_that_is_signed_offline_joins_through_a_removed_server(
     run_command("keys", "add", sleeping_fleet.directory, enroller, "--capacity=2", "--output", path)
     run_command("keys", "submit", sleeping_fleet.get_peer_directory(sleeping_fleet.peers[0]), path)
     request = create_request(phone, free_ports[2], "--intermittent", "--outbound-only")
-    with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4]) as client:
+    server_options = (tmp_path / "server", free_ports[4], True)
+    with run_new_server(sleeping_fleet, *server_options) as client:
         output = submit_removals(sleeping_fleet, tmp_path / "server", 0)
         assert "enrollment key for peers 4 to 5 may know no server" in output
         wait_until(lambda: client.get_members().removed)

@@ -8,6 +8,7 @@ import hashlib
 import io
 import json
 import socket
+import tempfile
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -33,6 +34,7 @@ FIRST_PORTS = {
     "removal": 20_400,
     "aborted": 20_500,
     "repaired": 20_600,
+    "gateways": 20_700,
 }
 API_PORT_OFFSET = 50
 PROBE_COUNT = 120
@@ -123,6 +125,21 @@ class Network:
 
         with ThreadPoolExecutor(len(indices)) as executor:
             return list(executor.map(submit_vote, indices))
+
+    def run_visit(self, round_number, index):
+        """Run `tallynet visit` with a vote for that round, and return the outcome."""
+        with tempfile.TemporaryDirectory() as name:
+            np.save(path := f"{name}/vote.npy", compute_vote(round_number, index))
+            directory = self.get_peer_directory(index)
+            return run_command("visit", directory, "--vote", round_number, path).splitlines()[0]
+
+    def finish_round_by_visits(self, round_number, phones):
+        def is_final():
+            for index in phones:
+                self.run_visit(round_number, index)
+            return self.create_client(0).get_status().last_final_round >= round_number
+
+        wait_until(is_final)
 
     def register_phones(self, indices):
         """Start them together, so that one decision records their signing keys."""

@@ -1,4 +1,4 @@
-"""Run three networks with the installed release, and store their files with their answers.
+"""Run four networks with the installed release, and store their files with their answers.
 
     python -m tests.formats.store_networks tests/formats/version_N
 
@@ -6,8 +6,9 @@
 abort, a join, a removal, and an open round with acknowledged votes. `text` has learners of each
 model, and a proposal that is accepted but that no disk records as decided. `sleep`, since format 3,
 has intermittent peers, of which one has joined, a target participation, and an open round with
-votes of stopped phones. The peers are killed, so their databases have a WAL. The keys protect
-nothing.
+votes of stopped phones. `gateways`, since format 7, has a non-voting server, a second server list,
+an expired phone, and a phone with a receipt. The peers are killed, so their databases have a WAL.
+The keys protect nothing.
 """
 
 import contextlib
@@ -51,13 +52,14 @@ TASK_OPTIONS = {
 
 def store_networks(output_directory):
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
-        for network_name in ("cells", "text", "sleep"):
+        for network_name in ("cells", "text", "sleep", "gateways"):
             stack.enter_context(lock_ports(network_name))
         directory = Path(name, "stored")
         (directory / "learners").mkdir(parents=True)
         try:
             answers = {"cells": run_cell_network(directory), "text": run_text_networks(directory)}
             answers["sleep"] = run_sleeping_network(directory)
+            answers["gateways"] = run_gateway_network(directory)
         finally:
             kill_peers()
         output_directory.mkdir(exist_ok=True)
@@ -232,6 +234,30 @@ def run_sleeping_network(directory):
         "responses": responses,
         "acknowledgements": acknowledgements,
     }
+
+
+def run_gateway_network(directory):
+    """Of the servers 0 to 2, the last does not vote. Of the phones 3 to 6, the last is absent."""
+    network, port, servers = Network(directory / "gateways"), FIRST_PORTS["gateways"], [0, 1, 2]
+    rows = [
+        f"127.0.0.1,{port + i},{port + i + API_PORT_OFFSET},{int(i == 2)},{int(i > 2)}"
+        for i in range(7)
+    ]
+    roster_path = directory.parent / "roster.csv"
+    roster_path.write_text("\n".join(["host,port,api_port,non_voting,intermittent", *rows]))
+    sizes = f"--probes={PROBE_COUNT} --classes={CLASS_COUNT}"
+    create_network(network, f"--roster={roster_path} {sizes} --expire-after-rounds=1")
+    network.start_peers(servers)
+    network.run_visit(2, 6)  # it stores a state, and casts no vote
+    run_command("gateway", "publish", network.directory, network.get_peer_directory(0))
+    client, round_number = network.create_client(0), 0
+    while client.get_status().registered_count == 7:
+        network.submit_votes(round_number := round_number + 1, [0, 1])
+        network.finish_round_by_visits(round_number, [3, 4, 5])
+    wait_until(lambda: network.run_visit(round_number + 1, 3) == f"round {round_number + 1}: voted")
+    responses = collect_responses(network, round_number)
+    kill_peers()
+    return {"last_final_round": round_number, "peers": servers, "responses": responses}
 
 
 def write_roster(path):

@@ -121,6 +121,21 @@ def test_sleeping_network_keeps_its_votes_and_its_target(answers, tmp_path):
         assert (record["attempt"], record["participants"]) == (1, [0, 1, 2, 3, 4, 7, 8, 9])
 
 
+@pytest.mark.parametrize("answers", VERSION_DIRECTORIES[6:], ids=lambda p: p.name, indirect=True)
+def test_gateway_network_keeps_a_receipt_and_its_expired_phone_returns(answers, tmp_path):
+    answers = answers["gateways"]
+    open_round = answers["last_final_round"] + 1
+    with run_network(tmp_path / "gateways", answers["peers"]) as network:
+        check_responses(network, answers)
+        assert network.create_client(0).get_status().registered_count == 6
+        wait_until(lambda: network.run_visit(open_round, 6) == f"round {open_round}: voted")
+        network.submit_votes(open_round, [0, 1])
+        network.finish_round_by_visits(open_round, [4, 6])
+
+        record = network.request_answer(0, f"/v1/rounds/{open_round}")
+        assert (record["registered_count"], record["participants"]) == (7, [0, 1, 3, 4, 6])
+
+
 def test_text_checkpoints_predict_the_same_words(answers, tmp_path):
     for task_name, predictions in answers["text"]["predictions"].items():
         for index in (0, 1, 2):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.genesis import Settings
+from tallynet.protocol.genesis import Member, Settings
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
@@ -33,6 +33,7 @@ from tests.simulation.support import PROBE_COUNT, TIMEOUT_SECONDS, start_peers
 NETWORK_ID, LIST_KEY = bytes(range(32)), derive_signing_key(b"lists")
 TASK = Task(PROBE_COUNT, 5, "words")
 CLIENT_TIMEOUT_SECONDS = 12
+ABSENT_KEY = bytes(65)
 
 
 def sign_list(sequence, indices, first_replaced_round=0):
@@ -58,18 +59,33 @@ def generate_vector(round_number, voter, variant=0):
     return generator.integers(-1, TASK.class_count, PROBE_COUNT, np.int32)
 
 
+class _Simulation(Simulation):
+    def add_node(self, member):
+        """An absent phone is registered, and has no node."""
+        return None if member.signing_key == ABSENT_KEY else super().add_node(member)
+
+
 class Fleet:
-    def __init__(self, server_count=7, phone_count=20, listed=None, seed=0, **settings):
+    def __init__(
+        self, server_count=7, phone_count=20, listed=None, seed=0, absent_count=0, **settings
+    ):
         self.servers = list(range(server_count))
         self.listed = list(listed or self.servers)
         self.first_list = sign_list(1, self.listed)
-        indices = range(server_count, server_count + phone_count)
-        members = [*map(build_member, self.servers), *map(build_phone_member, indices)]
+        first_phone = server_count + absent_count
+        indices = range(first_phone, first_phone + phone_count)
+        absent = (
+            Member(
+                i, b"", "", 0, accepts_inbound=False, is_intermittent=True, signing_key=ABSENT_KEY
+            )
+            for i in range(server_count, first_phone)
+        )
+        members = [*map(build_member, self.servers), *absent, *map(build_phone_member, indices)]
         settings = Settings(
             probe_count=PROBE_COUNT, class_count=5, task_digest=TASK.task_digest, **settings
         )
         genesis = replace(build_genesis(settings, members), server_list=self.first_list)
-        self.simulation = Simulation(Scenario(seed=seed, genesis=genesis, timing=Timing()))
+        self.simulation = _Simulation(Scenario(seed=seed, genesis=genesis, timing=Timing()))
         self.phones = [self.create_phone(index) for index in indices]
         self.advance_time = self.simulation.scheduler.advance_time
         self._order_sequences = itertools.count(1)

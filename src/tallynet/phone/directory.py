@@ -1,5 +1,6 @@
 """A phone's directory: its key, ticket and first server list at the top, the rest in `state/`."""
 
+import contextlib
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,9 +23,14 @@ from tallynet.runtime.directory import (
     read_genesis,
 )
 from tallynet.runtime.documents import parse_file
+from tallynet.runtime.files import replace_file
 from tallynet.voter_protocol.certificates import Signed
+from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.keys import SigningKey, derive_signing_key
 from tallynet.voter_protocol.statements import ServerList, Task, Ticket
+
+# The newest `ServerList`. It supplies only addresses, to a phone that has lost `state/`.
+ADDRESS_LIST_NAME = "newest_server_list.bin"
 
 
 class Credentials(NamedTuple):
@@ -41,6 +47,7 @@ class PhoneDirectory:
         self.path, self.state_path = path, path / PHONE_STATE_NAME
         self._key = derive_signing_key((path / KEY_NAME).read_bytes())
         self._shipped: tuple[bytes, ServerList] | None = None
+        self._address_sequence = 1  # of the newest list outside `state/`
         self.registration: KeyRegistration | None = None
         has_config, has_ticket = (path / CONFIG_NAME).exists(), (path / TICKET_NAME).exists()
         member = load_peer_config(path).member if has_config else None
@@ -83,7 +90,19 @@ class PhoneDirectory:
             raise OperatorError(
                 f"{self.state_path} belongs to another network or phone than {TICKET_NAME}"
             )
+        with contextlib.suppress(OSError, FormatError):
+            stored = ServerList.decode_record((self.path / ADDRESS_LIST_NAME).read_bytes())
+            if stored.network_id == network_id and stored.sequence > shipped_list.sequence:
+                shipped_list = stored
+        self._address_sequence = shipped_list.sequence
         return Credentials(self._key, ticket, shipped_list, self.task), state
+
+    def write_state(self, state: PhoneState) -> None:
+        write_state(self.state_path, state)
+        if (newest := state.server_list).sequence > self._address_sequence:
+            self._address_sequence = newest.sequence
+            with contextlib.suppress(OSError):  # only `state/` must be writable
+                replace_file(self.path / ADDRESS_LIST_NAME, newest.encode_record())
 
     def _create_state(self, first_list: ServerList, newest: ServerList | None = None) -> PhoneState:
         state = PhoneState(server_list=first_list, voter=self.index, fetched_list=newest)

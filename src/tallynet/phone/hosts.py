@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from tallynet.phone.directory import PhoneDirectory
 from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS, HttpRequest, ServerError
-from tallynet.phone.state import PhoneState, write_state
+from tallynet.phone.state import PhoneState
 from tallynet.phone.transport import HttpsTransport
 from tallynet.runtime.tasks import run_in_thread
 
@@ -51,7 +51,7 @@ class BlockingHost:
                 await self._call_blocking(partial(registration.send_key, SOCKET_TIMEOUT_SECONDS))
 
     def write_state(self, state: PhoneState) -> None:
-        write_state(self._directory.state_path, state)
+        self._directory.write_state(state)
 
     async def _call_blocking(self, function: Callable[[], _Result]) -> _Result:
         return function()

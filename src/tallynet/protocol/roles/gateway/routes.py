@@ -91,6 +91,7 @@ class Routes:
         self._results = results
         self._votes = votes
         self._presence = presence
+        self._index = environment.identity.index
         self._explain_outage = explain_outage
         self.handle_read: ReadHandler | None = None  # the driver sets it
         self._read_limiter = RateLimiter("reads of a phone", READS_PER_SECOND, READ_BURST)
@@ -116,7 +117,11 @@ class Routes:
                 raise RefusalError("unavailable", message)
             if (sections := decode_body(body)).evidence is not None:
                 send_answer = partial(self._send_after_sync, send_answer)
-            handler(self, _Request(parameters, sections, send_answer))
+            request = _Request(parameters, sections, send_answer)
+            if parameters.list_sequence < count and self._is_removed():
+                self._send_body(request, 202)  # the later lists name its successors
+            else:
+                handler(self, request)
         except (FormatError, VerificationError) as error:
             send_answer(RefusalError("invalid_request", str(error)).answer)
         except RefusalError as error:
@@ -315,6 +320,9 @@ class Routes:
         if self.handle_read is None:
             raise RefusalError("unknown_route", "this server has no HTTP API")
         self.handle_read(read, send_response)
+
+    def _is_removed(self) -> bool:
+        return self._index in self._history.epoch.registry.removed
 
     def _check_availability(self) -> None:
         if reason := self._explain_outage():
