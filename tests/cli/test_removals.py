@@ -14,14 +14,15 @@ from tallynet.cluster.processes import stop_cluster
 from tallynet.cluster.removals import list_stranded_peers
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.embedding import EmbeddedPeer
+from tallynet.phone.directory import ADDRESS_LIST_NAME
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Table
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.services.membership import removal_batches
 from tallynet.runtime.api.bodies import EnrollmentKeyEntry, MemberEntry
-from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.documents import read_document
+from tallynet.voter_protocol.statements import ServerList
 from tests.cli.test_membership import create_request, run_operator_command
 from tests.cluster.support import (
     CLASS_COUNT,
@@ -300,4 +301,5 @@ def test_device_that_is_signed_offline_joins_through_a_removed_server(
             assert peer.wait_until_ready(HANG_TIMEOUT_SECONDS).registered_count == 5
 
     run_command("membership", "install", phone, path)
-    assert [contact.index for contact in load_peer_directory(phone).contacts] == [6]
+    newest_list = ServerList.decode_record((phone / ADDRESS_LIST_NAME).read_bytes())
+    assert [server.index for server in newest_list.servers] == [6]

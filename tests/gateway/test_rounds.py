@@ -10,6 +10,7 @@ from tallynet.protocol.chain.labels import KEYFRAME_INTERVAL
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.messages.gateway import SignatureReply
+from tallynet.protocol.messages.tallying import CountIncrement, TaskResult
 from tallynet.protocol.records.decision import Abort
 from tallynet.protocol.roles.gateway.vote_id_index import INDEXED_ROUND_COUNT
 from tallynet.voter_protocol.certificates import is_contradiction, is_receipt_violated
@@ -397,10 +398,12 @@ def test_participation_has_the_counted_vote_id_after_an_abort_has_released_anoth
     others = [item for item in fleet.phones if item is not phone]
     servers = [server for server in fleet.servers if server not in cell.holders]
     (released,) = fleet.submit_votes([phone], 1)
+    simulation.network.lost_types = {CountIncrement, TaskResult}  # a counted vote stays listed
     request_checkpoint(simulation)
     simulation.stop_peers(cell.holders)
+    simulation.network.lost_types = set()
     fleet.send_with_failover(others, lambda p: fleet.build_vote(p, 1), servers)
-    fleet.wait_until(lambda: simulation.chain.epoch.attempt > 1, 600)
+    fleet.wait_until(lambda: phone.index not in simulation.chain.epoch.ledger.voters, 600)
     fleet.advance_time(3)
     (reply,) = fleet.send_with_failover([phone], lambda p: fleet.build_vote(p, 1, 1), servers)
     fleet.submit_votes(others, 1, servers)
