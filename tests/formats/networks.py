@@ -18,6 +18,7 @@ import scipy.sparse
 
 from tallynet.client import Client
 from tallynet.embedding import EmbeddedPeer
+from tallynet.phone.interface import Outcome
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command, wait_until
 
 ARCHIVE_NAME = "networks.tar.xz"
@@ -131,7 +132,8 @@ class Network:
         with tempfile.TemporaryDirectory() as name:
             np.save(path := f"{name}/vote.npy", compute_vote(round_number, index))
             directory = self.get_peer_directory(index)
-            return run_command("visit", directory, "--vote", round_number, path).splitlines()[0]
+            output = run_command("visit", directory, "--vote", round_number, path)
+        return next(outcome for outcome in Outcome if f": {outcome.value}\n" in output)
 
     def finish_round_by_visits(self, round_number, phones):
         def is_final():

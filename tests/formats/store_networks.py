@@ -25,6 +25,7 @@ import numpy as np
 import psutil
 
 from tallynet.learning import Task, TrainingLoop
+from tallynet.phone.interface import Outcome
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, TALLYNET_COMMAND, run_command, wait_until
 from tests.formats import learners
 from tests.formats.networks import (
@@ -254,7 +255,7 @@ def run_gateway_network(directory):
     while client.get_status().registered_count == 7:
         network.submit_votes(round_number := round_number + 1, [0, 1])
         network.finish_round_by_visits(round_number, [3, 4, 5])
-    wait_until(lambda: network.run_visit(round_number + 1, 3) == f"round {round_number + 1}: voted")
+    wait_until(lambda: network.run_visit(round_number + 1, 3) is Outcome.VOTED)
     responses = collect_responses(network, round_number)
     kill_peers()
     return {"last_final_round": round_number, "peers": servers, "responses": responses}

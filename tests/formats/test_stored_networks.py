@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from tallynet.learning import TrainingLoop
+from tallynet.phone.interface import Outcome
 from tests.cluster.support import read_state, run_command, wait_until
 from tests.formats import learners
 from tests.formats.networks import (
@@ -95,7 +96,7 @@ def test_accepted_proposal_is_decided_and_learners_resume(answers, tmp_path):
 def check_upgraded_phone(network, answers, index):
     """It has a vote in the open round."""
     directory, own_answers = network.get_peer_directory(index), answers | {"peers": [index]}
-    assert run_command("visit", directory) == "round 3: voted\n"
+    assert network.run_visit(3, index) is Outcome.VOTED
     network.start_peers([index])
     check_responses(network, own_answers)
     check_repeated_votes(network, own_answers, first_round=1)
@@ -128,7 +129,7 @@ def test_gateway_network_keeps_a_receipt_and_its_expired_phone_returns(answers, 
     with run_network(tmp_path / "gateways", answers["peers"]) as network:
         check_responses(network, answers)
         assert network.create_client(0).get_status().registered_count == 6
-        wait_until(lambda: network.run_visit(open_round, 6) == f"round {open_round}: voted")
+        wait_until(lambda: network.run_visit(open_round, 6) is Outcome.VOTED)
         network.submit_votes(open_round, [0, 1])
         network.finish_round_by_visits(open_round, [4, 6])
 
