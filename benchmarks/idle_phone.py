@@ -29,10 +29,10 @@ TRAFFIC_COLUMNS = ("sent_frames", "received_frames", "sent_bytes", "received_byt
 
 
 def read_traffic(client):
-    """The bytes are TCP payload."""
+    """The bytes are TCP payload of the peers' protocol. An intermittent phone reports none."""
     families = text_string_to_metric_families(client.get_metrics())
     values = {sample.name: sample.value for family in families for sample in family.samples}
-    return [values[f"tallynet_{name}_total"] for name in TRAFFIC_COLUMNS]
+    return [values.get(f"tallynet_{name}_total", np.nan) for name in TRAFFIC_COLUMNS]
 
 
 def read_usage(process, log_path):
@@ -126,9 +126,9 @@ def main(server_count, phone_count, seconds, is_open, first_port):
     for group, rows in groups.items():
         click.echo(f"{group}, in {seconds} s: minimum, median and maximum of {len(rows)}")
         for name, values in zip(USAGE_COLUMNS + TRAFFIC_COLUMNS, rows.T, strict=True):
-            click.echo(
-                f"  {name}: {min(values):,.0f}, {np.median(values):,.0f}, {max(values):,.0f}"
-            )
+            if not np.isnan(values).any():
+                figures = (min(values), np.median(values), max(values))
+                click.echo(f"  {name}: {', '.join(f'{figure:,.0f}' for figure in figures)}")
 
 
 if __name__ == "__main__":

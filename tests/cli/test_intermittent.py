@@ -176,3 +176,18 @@ def test_handshake_refuses_a_phone_that_runs_as_a_peer(tmp_path, free_ports, mon
             assert phone.client.get_status().state == "catching_up"
     finally:
         run_command("cluster", "stop", directory)
+
+
+def test_phone_reads_a_large_tally(tmp_path, free_ports):
+    probe_count = 500_000
+    create_network(tmp_path, free_ports, 1, 2, "--probes", probe_count)
+    cluster = load_cluster(directory := tmp_path / "network")
+    clients = [peer.create_client() for peer in cluster.peers]
+    try:
+        run_command("cluster", "start", directory)
+        for client in clients:
+            client.submit_vote(1, np.ones(probe_count, np.int32))
+
+        assert clients[1].get_tally(1, timeout=HANG_TIMEOUT_SECONDS).counts.sum() == 2 * probe_count
+    finally:
+        run_command("cluster", "stop", directory)

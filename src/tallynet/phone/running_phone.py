@@ -31,6 +31,7 @@ from tallynet.voter_protocol.statements import matches_vote_digest
 
 MAX_BACKOFF_SECONDS = 4.0  # its application is waiting
 RETRY_DELAY_SECONDS = 2.0  # after a visit that has not registered the phone, or was refused
+REVOKED_DELAY_SECONDS = 60.0  # only a recovery can revert a removal
 LAG_DELAY_SECONDS = 0.1  # after a visit to a server that lacks a result which another one has
 FETCH_TIMEOUT_SECONDS = 60.0  # a poll starts the next fetch
 
@@ -131,6 +132,11 @@ class RunningPhone:
         return await session.try_servers(partial(use_server, session))
 
     @property
+    def _retry_delay_seconds(self) -> float:
+        is_revoked = self.refusal is not None and self.refusal.code == "revoked"
+        return REVOKED_DELAY_SECONDS if is_revoked else RETRY_DELAY_SECONDS
+
+    @property
     def _attempt(self) -> int:
         """That of the open round."""
         status = self._status
@@ -180,7 +186,7 @@ class RunningPhone:
             except RefusedError as error:
                 if error.code == "labels_lost" and isinstance(key, tuple):
                     self.lost_label_rounds.add(key[1])
-                await self._platform.sleep(RETRY_DELAY_SECONDS)
+                await self._platform.sleep(self._retry_delay_seconds)
             self._fetches.remove(key)
             self._platform.notify_progress()
 
@@ -216,7 +222,7 @@ class RunningPhone:
                 await self.try_servers(watch_server, math.inf)
             except RefusedError:
                 self._request_visit(is_registered=False)  # the visit learns the same refusal
-                await self._platform.sleep(RETRY_DELAY_SECONDS)
+                await self._platform.sleep(self._retry_delay_seconds)
 
     def _handle_status(self, status: Status) -> None:
         is_open = status.last_decided_round == self.last_decided_round
@@ -251,7 +257,7 @@ class RunningPhone:
             self._platform.notify_progress()
             if outcome in (None, Outcome.FORKED) or self.is_enrolling:
                 self._is_visit_due = True
-                await self._platform.sleep(RETRY_DELAY_SECONDS)
+                await self._platform.sleep(self._retry_delay_seconds)
             elif self._is_behind():
                 self._is_visit_due = True
                 await self._platform.sleep(LAG_DELAY_SECONDS)

@@ -64,7 +64,10 @@ def _build_request(read: Read) -> Request:
     async def read_body() -> bytes:
         return b""
 
-    request = Request(b"GET", read.target.encode(), (), read_body, {}, lambda _: asyncio.sleep(0))
+    async def wait_for_capacity(_: int) -> None:
+        """`MAX_LARGE_READ_COUNT` is the limit. A suspension would count as a full buffer."""
+
+    request = Request(b"GET", read.target.encode(), (), read_body, {}, wait_for_capacity)
     request.query.pop("timeout", None)
     with contextlib.suppress(ValueError):  # the route reports it
         if TallyPermission.parse_text(request.query.get("permission", "")).reader != read.voter:
