@@ -182,7 +182,6 @@ REMOVED_RULES = [
     *remove_rule(_partition_with_removal, "BUG_REMOVAL_LOWERS_MAJORITY", MINORITY_FINALIZES),
     *remove_rule(_partition, "BUG_CHECKPOINT_CONFIRMS", MINORITY_FINALIZES),
     *remove_rule(_partition_with_expiry, "BUG_UNLIMITED_EXPIRY", MINORITY_FINALIZES),
-    *remove_rule(_half_with_expiry, "BUG_EXPIRY_LOWERS_MAJORITY", MINORITY_FINALIZES),
     *remove_rule(_two_uploads, "BUG_LISTED_VOTER_ADMITTED", DOUBLED_VOTER),
     *remove_rule(_two_uploads, "BUG_RECOVERY_IGNORES_OWN_BATCH", DOUBLED_VOTER),
     *remove_rule(_one_upload, "BUG_OPEN_CELL_OMITTED", UNACCOUNTED_VOTE),
@@ -296,6 +295,7 @@ LARGE_SEARCHES = [
     ),
     configure_model("partition", N=7, MINORITY={0, 1, 2}),
     configure_model("partition", "WITH_EXPIRY", N=5),
+    *remove_rule(_half_with_expiry, "BUG_EXPIRY_LOWERS_MAJORITY", MINORITY_FINALIZES),
     configure_model("cell_log", N=3, LOG_LIMIT=3),
     configure_model(
         "cell_log", ONE_KIND, "WITH_KNOWN_LOG", INITIAL, N=3, BALLOTS=3, ROLLBACK_PEERS={0}

@@ -9,3 +9,7 @@
   certificate over a nonce, so a stale minority cannot make a phone ready.
 - **Given up:** Phones restore no decision, labels or vote to servers. They need a list quorum, not one server. Tallies, decisions and members are one gateway's word; a record is checked against its certificate.
 - **Simulator:** `phone/` is coroutines over `platform.py`, so seeds run the real client (`simulation/phone_peer.py`). A protocol message to a phone is a violation.
+- **Replaced servers:** A removed gateway answers with only the later lists, and a phone keeps the newest list outside `state/`. Those replace `contacts.json`.
+- **Fleet size:** Against 7 simulated servers, the answers to a state request and to a vote have the same size at 1,000, 100,000 and 1,000,000 registered phones (`tests/gateway/test_fleet_size.py` runs the first two),
+  and idle servers make the same calls at the last two. No round has ended at that size. A lone vote then costs the servers 120 ms under the profiler, in operations on 125 KB bitmaps; `cluster init` stops at
+  65,536 rows, and a decision takes 1,000 joins. `peer run` on a phone also loads the genesis, which grows with the roster; a visit with a given `Task` does not.
