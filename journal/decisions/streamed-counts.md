@@ -1,4 +1,4 @@
-# Streaming the counts during the voting
+# Streaming the counts, and counting while the close commits
 
 ## The problem
 
@@ -6,50 +6,92 @@ At 1,000 peers, 0.3 to 1.3 s passed between the last `Close` and the proposal. T
 path showed one count of about 70 KB on its way to a MERGE task, in 0.2 to 0.7 s. Nearly all of its
 votes had been admitted many seconds earlier.
 
+A first design streamed those votes ahead, from the slice's holder and from its standby, to one MERGE
+executor. A trace of it on 1,000 real processes showed what was left:
+
+- The counts left only when `CellClosed` arrived, two hops and an fsync after the closing entry.
+- `live_fleet` silences 14 peers just before the tally, and about 50 of the 1,000 run a MERGE task. So
+  half of the rounds lose one (calculated), and its substitute began with nothing. One such round spent 4 s
+  on restores and on whole counts of 61 KB, one after the other.
+- A new standby fetched the slices of all earlier votes, and a sender repeated its whole count for each
+  new consumer: up to 10.7 V from one peer.
+
+## The floor
+
+The proposer needs each cell's report that its close is committed. After the leader has sent the closing
+entry, that takes three hops and an fsync: to the holders, back, and on to the proposer. The labels also
+need three: to the holders, to the MERGE executors, and to the proposer. So the tally can cost nothing,
+if it starts with the entry and does not wait for the commit.
+
 ## The design
 
-Once 85% of a cell's votes have arrived, and it has been admitting them for 3 s, a slice's holder and
-its standby send the count of the admitted votes to the MERGE executor. After the close they send the
-rest, 3 to 5 KB. Each increment names the checksum of the votes before it and after it. The consumer
-adds them in an `Accumulator`, and uses the sum only after the last one, whose checksum is the closed
-set's. If one is missing, it requests the whole count at once.
+**Tasks start at the accept.** A holder counts as soon as its own log has a closing entry. Every output
+already named its votes by a checksum, and the proposer already compared that with the cells' reports, so
+no result depends on the guess. If a later ballot drops the entry, the checksums differ. The peer that sees
+that forgets all of its jobs and takes no more speculative input, and its requests spread that state
+down the graph. Outputs that a fold reuses are checked against the `Final` too.
 
-- **Only admitted votes are streamed**, so a vote that is never admitted voids nothing. If a later
-  ballot drops a streamed vote, the holder sends its whole count.
-- **No single vote is shown.** Holders cut the log at the same multiples of four admissions, and hold
-  back at least four. Cuts at each holder's own times would let a consumer subtract the counts of a
-  holder and its standby, and get one vote. A dropped log entry, or a cell with under four votes, can
-  still show fewer.
-- **Nothing is speculative.** Labels from before the close would save two more hops. But two versions
-  of them can differ by the one vote that arrives last.
+**Increments fit together, whoever sends them.** An increment is named by the checksums of the log before
+it and up to its end. A sender assumes that its consumer has the latest cut, and the consumer names its own
+cut if that is wrong. So a new sender needs no earlier slices, and no sender keeps a tally.
 
-## Results
+**The holder streams to two executors.** Both compute the labels and send them. An inner GATHER task
+has two executors as well.
 
-Simulated: `simulate-fleet --peers 1000 --machines 1 32 1`, with the CPU times of a loaded machine,
-and one run for each cell. Seconds from the last `Close` to the proposal:
+**The standby sends only the last increment,** to both. It therefore needs copies only of the last votes.
+In a network of one cell nothing is streamed, and the standby always sends its labels.
 
-| workload | whole counts | only the holder streams | its standby too |
-| --- | --- | --- | --- |
-| `live_fleet_control`, rounds 2 to 4 | 0.55, 0.34, 0.46 | 0.13, 0.27, 0.34 | |
-| `live_fleet`, rounds 1 and 2, an earlier build | 0.53, 1.05 | 0.26, 0.83 | |
-| `live_fleet`, rounds 1 and 2, seed 0 | 0.52, 0.53 | | 0.14, 0.21 |
-| `live_fleet`, rounds 1 and 2, seed 1 | 0.31, 0.34 | | 0.35, 0.18 |
-| tally traffic of the mean peer, KB | 6.5 | 8 to 10 | 17 to 18 |
+**No single vote is shown.** All cuts are multiples of four admissions, and at least four follow each.
+A consumer cannot ask for any other position. A dropped log entry, or a cell with under four votes, can
+still show fewer.
 
-In round 2, the p99 of the labels fell from 2.66 to 2.40 s, and from 2.51 to 2.20 s. The mean upload
-rose by 0.11 V. It has not been timed on real processes.
+## The gain of each part
+
+Simulated, without CPU time or packet loss: 150 peers on 5 Mbit/s links, two cells, 10,000 probes, and 12 s
+of voting. Each row removes one part, and has three rounds for each column. The silent peer is cut off 0.5 s
+before the last submit. Seconds from the last commit to the proposal, of which the report's own hop is 0.021:
+
+| variant | no fault | a slice's holder is silent | a MERGE executor is silent | tally and restores, KB a peer |
+| --- | --- | --- | --- | --- |
+| all parts | 0.03, 0.03, 0.03 | 0.03, 0.04, 0.03 | 0.03, 0.04, 0.03 | 7.5 |
+| tasks wait for the commit | 0.08, 0.07, 0.07 | 0.08, 0.08, 0.08 | 0.08, 0.09, 0.08 | 7.5 |
+| one executor | 0.03, 0.03, 0.03 | 0.03, 0.04, 0.03 | 1.13, 1.14, 1.20 | 4.0 |
+| the standby sends nothing | 0.03, 0.03, 0.03 | 0.03, 1.58, 0.03 | 0.04, 0.04, 0.03 | 6.3 |
+| no streams | 0.06, 0.06, 0.06 | 0.06, 0.09, 0.07 | 1.11, 1.12, 0.40 | 3.8 |
+| the first design | 0.07, 0.07, 0.07 | 0.07, 0.08, 0.07 | 1.12, 1.13, 0.30 | 7.2 |
+
+In the fourth row, the two fast rounds were not traced. The slow one is also what the loss of both holders
+costs. It waited for two hedge timeouts in turn; probing during the first cut it to 1.07 s.
+With mobile links a commit takes 0.11 s and not 0.05, and the first part gains that much.
+
+The second executor is the expensive part, and decides the worst round. Time ranks above bytes.
+
+## Options that were not taken
+
+| option | verdict |
+| --- | --- |
+| Count the votes that a holder *has*, ahead of the log | It would start two hops earlier, but the proposer waits for the reports anyway. Two versions would often differ by one vote, and show it. |
+| Send only what can change a label | The `Final` has the digest of the whole tally. Without it, the top class of each cell would prove most labels, but the ties of sparse rows need a second round trip, and the fold the whole count after all. A last increment is about 5 KB, or 8 ms. |
+| Holder to the first executor, standby to the second | The same bytes. But the standby needs every slice, and a new one must fetch them all. |
+| Dispersers send slices straight to the MERGE executors | One hop less, off the critical path. Each executor would have every disperser as a sender, and see single votes. |
+| Stream a burst of votes | Its log has one or two entries, and the holders' links are busy with fragments until the close. |
 
 ## What failed
 
-- The first build gained nothing, and doubled the bytes. It ended a stream above 200 KB of slices in
-  all. With 60% of the peers behind NAT a cell has 250 voters and 24 slices, so most streams passed
-  that limit just before the close. The limit now applies to one increment.
-- With only the holder streaming, a late dropout put its standby's whole count on the critical path,
-  after the wait for the holder to be overdue. A standby that streams needs neither.
+- The very first build gained nothing, and doubled the bytes. It ended a stream above 200 KB of slices in
+  all. With 60% of the peers behind NAT a cell has 250 voters, so most streams passed that limit just before
+  the close. A large increment is now sent in several.
+- A restored slice did not wake its stream, which then waited up to 0.5 s for a tick.
+- Whether votes are small enough for hedges was judged by the first stored fragment. One large first vote
+  switched them off for its whole cell. It is now the mean.
+- Random seeds have too few votes in a cell to stream: 7 increments in 200 seeds. With the minimum of four
+  votes patched to one, 87 seeds of several cells sent 6,800 increments, missed a base 595 times and ended a
+  speculation 17 times. One seed failed, on a stored sum after partial links; it was not traced.
 
-## Next
+## What remains
 
-- The substitute of a MERGE executor that is lost in the last second still gets whole counts.
-  Streaming to it in advance would double the bytes again.
-- A standby could send only its last increment, on top of the holder's, since their cuts coincide.
-  That would save about 7 KB a peer.
+- A burst is not streamed, and its counts of 17 to 24 KB take 0.2 s from a slice holder with 1 Mbit/s. At 1,000
+  peers that all accept connections, a quarter of the slices has such a holder. The commit hides half of that time.
+  A MERGE executor that is lost in a burst still costs a hedge timeout.
+- Above nine cells nothing is streamed: each holder would watch over six executors.
+- After a checkpoint, the SUM tasks have one executor each.
