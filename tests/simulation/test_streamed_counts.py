@@ -13,6 +13,7 @@ from tallynet.protocol.messages.tallying import (
     CountIncrement,
     IncrementRequest,
     RestoreRequest,
+    TaskRequest,
     TaskResult,
 )
 from tallynet.protocol.placement.task_graph import Edge, Task
@@ -85,6 +86,23 @@ def check_no_single_vote_is_shown(messages):
         assert min(np.diff(sorted(counts))) >= MIN_VOTE_COUNT
 
 
+def cut_off_at_the_close(simulation, peers):
+    """Cut `peers` off once the last votes are durable, before they get a closing entry."""
+    cuts = []
+
+    def cut_at_the_close(_, __, frame):
+        if is_closing_frame(frame) and not cuts:
+            cuts.append(simulation.cut_off_peers(peers))
+
+    simulation.hooks.on_send.append(cut_at_the_close)
+    simulation.wait_until(lambda: cuts, 5, "the closing entry")
+
+
+def is_closing_frame(frame):
+    requests = [message.request for message in frame if type(message) is CellRequest]
+    return any(type(item) is AppendReference and item.is_close for item in requests)
+
+
 def find_proposal_index(messages):
     return next(
         index
@@ -155,7 +173,8 @@ def test_silent_executor_at_the_close_costs_no_hedge_and_no_whole_count(tasks):
     assert len(simulation.wait_for_round(1, 90).counted) == PEER_COUNT
 
     messages = messages[: find_proposal_index(messages)]
-    assert not list_whole_counts(messages) and not select_messages(messages, IncrementRequest)
+    assert not list_whole_counts(messages)
+    assert {to for _, to, _ in select_messages(messages, IncrementRequest)} <= lost_peers
 
 
 def test_new_sender_needs_no_slice_that_its_consumers_have_counted():
@@ -193,6 +212,37 @@ def test_standby_fetches_and_sends_what_a_silent_holder_has_not_within_round_tri
     types = [type(message) for _, _, message in messages[: find_proposal_index(messages)]]
     assert IncrementRequest in types and RestoreRequest in types
     assert not list_whole_counts(messages)
+
+
+def test_third_holder_sends_only_the_last_votes_if_two_are_silent():
+    simulation, last_voters, messages = start_voting()
+    cell = simulation.chain.epoch.layout.cells[0]
+    lost_peers = list_executors(simulation, COUNT_TASK)[:2]
+    submit_votes(simulation, last_voters)
+    start = len(messages)
+    cut_off_at_the_close(simulation, lost_peers)
+
+    assert len(simulation.wait_for_round(1, 90).counted) == PEER_COUNT
+
+    last_messages = messages[start : find_proposal_index(messages)]
+    requests = select_messages(last_messages, RestoreRequest)
+    voters = {m.voter for _, _, m in requests if m.fragment_index == 0}
+    assert 0 < len(voters) < len(cell.voters) / 3
+    assert not any(m.edge.task == COUNT_TASK for m in list_whole_counts(last_messages))
+    check_no_single_vote_is_shown(messages)
+
+
+def test_substitute_for_silent_executors_does_not_wait_for_them_again():
+    simulation, last_voters, messages = start_voting()
+    *lost_peers, substitute = list_executors(simulation, MERGE_TASK)[:3]
+    submit_votes(simulation, last_voters)
+    cut_off_at_the_close(simulation, lost_peers)
+
+    assert len(simulation.wait_for_round(1, 90).counted) == PEER_COUNT
+
+    requests = select_messages(messages[: find_proposal_index(messages)], TaskRequest)
+    receivers = {to for peer, to, m in requests if (peer, m.edge.task) == (substitute, MERGE_TASK)}
+    assert any(peer == substitute for peer, _, _ in requests) and not receivers
 
 
 def test_consumers_that_lack_an_increment_request_it_at_once():
@@ -253,9 +303,7 @@ def test_dropped_closing_entry_is_in_no_tally(vote_interval_seconds, holders_per
     uninformed, cuts = set(cell.holders) - informed - {leader}, []
 
     def cut_at_the_close(process, _, frame):
-        requests = [m.request for m in frame if type(m) is CellRequest]
-        is_close = any(type(item) is AppendReference and item.is_close for item in requests)
-        if is_close and process.index == leader and not cuts:
+        if is_closing_frame(frame) and process.index == leader and not cuts:
             cuts.append(cut_links(simulation, [leader], uninformed))
 
     simulation.hooks.on_send.append(cut_at_the_close)

@@ -67,7 +67,7 @@ class CountIncrement(TallyMessage, tag=140):
 
 
 class IncrementRequest(TallyMessage, tag=141):
-    """Answers a `CountIncrement` whose base is missing, with the votes that the sender has."""
+    """Asks for the increments that follow the votes that the sender has."""
 
     edge: Edge
     vote_count: Natural

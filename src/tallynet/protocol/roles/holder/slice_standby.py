@@ -105,12 +105,14 @@ class SliceStandby:
         # By then an executor that fell silent before the close is overdue.
         end_time = self._closed_time + 2 * self._detector.hedge_timeout_seconds
         is_late = self._clock.now > end_time
+        requested = self._assign_requested_slices()
         # A standby's increments are copies, so they queue behind this peer's own.
         assignments = (self._assignments or {}).items()
         for slice_index, assignment in sorted(assignments, key=self._is_standby):
-            if is_late and not (assignment.stream and assignment.gap_times):
+            is_requested = slice_index in requested
+            if is_late and not (is_requested or (assignment.stream and assignment.gap_times)):
                 continue
-            if self.is_streaming:
+            if self.is_streaming or is_requested:
                 assignment.stream = self._runner.start_streaming(self._cell.index, slice_index)
             if assignment.stream is not None:
                 self._stream_slice(slice_index, assignment, assignment.stream, is_ending)
@@ -124,6 +126,15 @@ class SliceStandby:
                     self._runner.start_counting(self._cell.index, slice_index)
         if self._is_closed and self._assignments:
             self._runner.handle_accepted_close(self._cell.index, self._admissions)
+
+    def _assign_requested_slices(self) -> list[int]:
+        """A consumer turns to a further holder if the first two of a slice are silent."""
+        tasks = self._runner.streams.list_requested_tasks()
+        indices = [task.part for task in tasks if task.group == self._cell.index]
+        if self._assignments is not None and self._closed_time < math.inf:
+            for slice_index in indices:
+                self._assignments.setdefault(slice_index, _Assignment(self._index))
+        return indices
 
     def _handle_fragments(self) -> None:
         """Continue a stream once it has all slices."""

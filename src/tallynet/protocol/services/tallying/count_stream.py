@@ -93,6 +93,9 @@ class CountStream:
         self._cut = 0  # the latest
         self._cursors: dict[_Recipient, _Cursor] = {}
         self._recipients: list[_Recipient] = []
+        # Of the consumers to which nothing has been sent. They are answered after the close.
+        self._deferred_requests: dict[_Recipient, IncrementRequest] = {}
+        self._requesters: list[_Recipient] = []  # of those requests
         self._connected_peers: set[int] = set()
 
     @property
@@ -104,7 +107,8 @@ class CountStream:
     @property
     def has_request(self) -> bool:
         """Whether a consumer lacks earlier increments, as it does if their sender is lost."""
-        return any(self._cursors[recipient].is_requested for recipient in self._recipients)
+        cursors = (self._cursors[recipient] for recipient in self._recipients)
+        return bool(self._deferred_requests) or any(cursor.is_requested for cursor in cursors)
 
     def set_log(self, admissions: Admissions, is_closed: bool, is_ending: bool) -> None:
         """The closing entry need not be committed; see `TaskRunner.end_speculation`."""
@@ -129,7 +133,11 @@ class CountStream:
                 self._connected_peers.add(peer)
                 self._outbox.open_connection(peer)
             return
-        self._recipients = recipients
+        while self._is_closed and self._deferred_requests:
+            recipient, request = self._deferred_requests.popitem()
+            self._requesters.append(recipient)
+            self._move_cursor(recipient, request)
+        self._recipients = recipients = list(dict.fromkeys([*self._requesters, *recipients]))
         stop, groups = len(self._votes) if self._is_closed else self._cut, defaultdict(list)
         for recipient in recipients:
             if (start := self._get_cursor(recipient).vote_count) < stop:
@@ -144,9 +152,13 @@ class CountStream:
 
     def handle_request(self, sender: int, request: IncrementRequest) -> None:
         """The next `send_increments` continues at the sender's cut, if this log has it too."""
-        if (cursor := self._cursors.get((sender, request.edge))) is None:
-            return
-        count = request.vote_count
+        if (recipient := (sender, request.edge)) in self._recipients:
+            self._move_cursor(recipient, request)
+        else:
+            self._deferred_requests[recipient] = request
+
+    def _move_cursor(self, recipient: _Recipient, request: IncrementRequest) -> None:
+        count, session = request.vote_count, self._detector.get_session(recipient[0])
         if count % MIN_VOTE_COUNT == 0 and count <= find_last_cut(len(self._votes)):
             is_known = _compute_checksum(self._votes[:count]) == request.checksum
             count = count if is_known else 0
@@ -155,7 +167,7 @@ class CountStream:
         else:  # this log lags, and its next increment causes another request
             return
         is_requested = self._is_closed or count < self._cut
-        self._cursors[sender, request.edge] = _Cursor(cursor.session, count, False, is_requested)
+        self._cursors[recipient] = _Cursor(session, count, False, is_requested)
 
     def _estimate_bytes(self, start: int) -> int:
         return (len(self._votes) - start) * self._store.estimate_fragment_bytes()

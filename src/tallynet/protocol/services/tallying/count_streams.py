@@ -50,10 +50,13 @@ class CountStreams:
             )
         return self._senders[task]
 
+    def list_requested_tasks(self) -> list[Task]:
+        """Return those of which a consumer awaits an answer. This peer may be their substitute."""
+        return [task for task, stream in self._senders.items() if stream.has_request]
+
     def handle_request(self, sender: int, request: IncrementRequest) -> None:
-        if (stream := self._senders.get(request.edge.task)) is not None:
-            stream.handle_request(sender, request)
-            self._environment.clock.schedule_check(self._environment.clock.now)
+        self.get_sender(request.edge.task).handle_request(sender, request)
+        self._environment.clock.schedule_check(self._environment.clock.now)
 
     def handle_increment(self, sender: int, increment: CountIncrement) -> None:
         if not self._await_input(edge := increment.edge):
@@ -63,9 +66,7 @@ class CountStreams:
         if (prefix := buffer.add_increment(increment)) is None:
             if increment.vote_count:
                 self._outbox.count_mark(Mark.INCREMENT_MISSED)
-            height, (vote_count, checksum, _) = increment.height, buffer.longest_prefix
-            request = IncrementRequest(height, height, edge, vote_count, checksum)
-            self._outbox.send_message(sender, request)
+            self._outbox.send_message(sender, buffer.build_request(increment.height, edge))
         elif increment.is_last and prefix.tallies:
             self._work.submit_steps(self._complete_input(edge, prefix))
 

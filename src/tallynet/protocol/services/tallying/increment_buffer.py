@@ -6,7 +6,8 @@ different senders fit together, and no vote can be added twice or left out.
 
 from typing import NamedTuple
 
-from tallynet.protocol.messages.tallying import CountIncrement
+from tallynet.protocol.messages.tallying import CountIncrement, IncrementRequest
+from tallynet.protocol.placement.task_graph import Edge
 from tallynet.protocol.records.cell_log import compute_closed_set_checksum
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.tally.codec import VectorCodec
@@ -30,9 +31,10 @@ class IncrementBuffer:
         checksum = compute_closed_set_checksum({})
         self._prefixes = {checksum: Prefix(0, checksum, ())}
 
-    @property
-    def longest_prefix(self) -> Prefix:
-        return max(self._prefixes.values(), key=lambda prefix: prefix.vote_count)
+    def build_request(self, height: int, edge: Edge) -> IncrementRequest:
+        """Ask for the votes after the longest prefix."""
+        prefix = max(self._prefixes.values(), key=lambda prefix: prefix.vote_count)
+        return IncrementRequest(height, height, edge, prefix.vote_count, prefix.checksum)
 
     def add_increment(self, increment: CountIncrement) -> Prefix | None:
         """Return the prefix that ends with `increment`, or None if its base is missing."""

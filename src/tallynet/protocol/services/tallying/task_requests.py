@@ -4,6 +4,7 @@ An executor that cannot reach the sources of an input, although others may, *ref
 its consumer turns to the next executor.
 """
 
+import itertools
 from itertools import islice
 
 from tallynet.consensus.peer_set import PeerSet
@@ -11,8 +12,9 @@ from tallynet.protocol.chain.tally_plan import TallyPlan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.tallying import TaskRefusal, TaskRequest
+from tallynet.protocol.messages.tallying import IncrementRequest, TaskRefusal, TaskRequest
 from tallynet.protocol.placement.task_graph import Edge, TaskKind
+from tallynet.protocol.services.tallying.increment_buffer import IncrementBuffer
 from tallynet.protocol.services.tallying.task_jobs import Job, JobTable
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
@@ -37,8 +39,8 @@ class InputRequester:
         self._store = store
         self._table = table
 
-    def request_input(self, job: Job, edge: Edge, is_streamed: bool) -> None:
-        """The end of a streamed input is probably in transit, so its sender is probed at first."""
+    def request_input(self, job: Job, edge: Edge, increments: IncrementBuffer | None) -> None:
+        """With `increments`, request only the rest. The whole count follows if that fails."""
         key = (edge, self._store.current_height)  # a decision can change the candidates
         executor: int | None
         if self._is_own_input(job, edge):
@@ -47,8 +49,12 @@ class InputRequester:
             request, current = job.requests[edge], job.executors.get(key)
             if current is not None and current in request.answered:
                 current = None
+            candidates = self._plan.iterate_executors(edge.task)
+            # The consumer has already passed over the earlier executors, which both tasks share.
+            if job.kind is TaskKind.LABEL and self._store.allows_hedges:
+                candidates = itertools.chain([self._index], candidates)
             executor = request.select_source(
-                self._plan.iterate_executors(edge.task),
+                candidates,
                 lambda peers: self._store.select_source(
                     peers, current, job.demand_start, job.unreachable
                 ),
@@ -61,9 +67,13 @@ class InputRequester:
             executor = self._select_without_rebuild(edge)
             if (substitute := job.executors.pop(key, executor)) != executor:
                 self.send_request(job, edge, substitute)  # it stops
-        send_time = job.demand_start + is_streamed * self._detector.hedge_timeout_seconds
-        if self._detector.watch_peer(executor) and self._clock.check_deadline(send_time):
+        if not self._detector.watch_peer(executor):
+            return
+        deadline = job.demand_start + self._timing.transfer_timeout_seconds
+        if increments is None or not job.is_substitute_allowed or self._clock.now >= deadline:
             self.send_request(job, edge, executor)
+        elif job.requests[edge].is_due(executor, IncrementRequest):
+            self._outbox.send_message(executor, increments.build_request(self._epoch.height, edge))
 
     def send_request(self, job: Job, edge: Edge, executor: int) -> None:
         height, unreachable, buffers = self._epoch.height, job.unreachable, self._table.buffers

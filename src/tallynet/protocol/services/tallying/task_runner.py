@@ -339,7 +339,7 @@ class TaskRunner:
             self._start_if_ready(job)
         for edge, output in job.inputs.items():
             if output is None:
-                self._requester.request_input(job, edge, is_streamed=edge in self.streams.buffers)
+                self._requester.request_input(job, edge, self.streams.buffers.get(edge))
 
     def _find_waiting_jobs(self, edge: Edge) -> list[Job]:
         if self._is_current:  # a pushed input can arrive before its task has a job
