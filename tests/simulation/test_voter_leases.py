@@ -8,6 +8,7 @@ from dataclasses import replace
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import LeaseRenewal, LeaseRequest
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
@@ -199,3 +200,24 @@ def test_renewals_end_in_a_round_that_stays_open():
     assert counts.pop(LeaseRenewal)
     simulation.scheduler.advance_time(60)
     assert not counts[LeaseRenewal]
+
+
+def test_refuted_report_of_absent_voters_does_not_delay_the_close():
+    """A group that returns from a partition would keep the cell open for `close_delay_seconds`."""
+    members = [build_member(index, accepts_inbound=index in SERVERS) for index in range(12)]
+    simulation, reported = start_network(members, FIXED_RATES), range(len(SERVERS), 12)
+    status = get_status(simulation, 0)
+    absent, last_voter = sorted(set(SERVERS) - {status.cell_leader, status.proposer})[-2:]
+    simulation.stop_peers([absent])
+    submit_votes(simulation, reported)
+    for voter in sorted(set(SERVERS) - {absent, last_voter}):
+        simulation.scheduler.advance_time(0.7)
+        submit_votes(simulation, [voter])
+    peer = simulation.nodes[status.cell_leader].process.peer
+    peer._detector.adopt_suspicions(PeerSet.from_indices(reported))
+    simulation.wait_until(lambda: peer.marks[Mark.SUSPICION_ADOPTED], 5, "the suspicion")
+    simulation.scheduler.advance_time(0.1)
+
+    submit_votes(simulation, [last_voter])
+
+    wait_for_close(simulation, FIXED_RATES.close_delay_seconds / 2)

@@ -118,7 +118,7 @@ class VoterPresence:
 
     def report_unreachable_voters(self) -> PeerSet:
         unreachable = self.acceptors & self._detector.suspected
-        self._absence_times |= dict.fromkeys(unreachable, self._clock.now)
+        self._absence_times |= dict.fromkeys(filter(self._is_absent, unreachable), self._clock.now)
         return unreachable
 
     def find_returned_voters(self, seconds: float) -> PeerSet:
@@ -155,6 +155,12 @@ class VoterPresence:
             members[voter].is_dialable and detector.has_failed_since(voter, voting_time)
             for voter in missing
         )
+
+    def _is_absent(self, voter: int) -> bool:
+        """A suspicion may rest on a stale report, which the first ping refutes."""
+        loss = self._detector.get_disconnection(voter)
+        start_time = self._clock.now - self._detector.hedge_timeout_seconds
+        return loss is None or not loss.is_timeout or loss.time <= start_time
 
     def _may_reconnect(self, voter: int) -> bool:
         """Return whether the suspected `voter` may have lost nothing but its connection."""
