@@ -73,3 +73,49 @@ the few others: 35 KB (simulated).
 Counting before the `Close` commits would save about 0.25 s more (calculated). It was not built: it
 helps only a cell in which every voter has voted, which a real fleet rarely has, and a wrong guess
 would have to be recalled from every level of the butterfly.
+
+## Where a live fleet's bytes go
+
+Simulated: `live_fleet` with 900 peers, of which 60% are behind NAT; seed 1, round 3. The first column has 1,000 peers. Other work changed the stored sums and the counts in between.
+
+| KB of a mean peer | before | with revisions, compact fragments and fewer copies | and offloading |
+| --- | --- | --- | --- |
+| fragments | 104.2 | 70.2 | 70.7 |
+| uploads, bases and offloaded votes | 11.7 | 3.9 | 7.4 |
+| restored fragments | 14.5 | 1.2 | 1.3 |
+| everything, V | 2.47 | 1.60 | 1.66 |
+| the worst peer, V | 29.8 | 16.0 | 14.2 |
+
+Calculated for one vote, the [compact form](code-rate.md#where-holders-are-scarce) saves 17 KB, and sending standbys only the last votes' slices another 17 KB.
+
+## Offloading
+
+The 12% of the peers that are fast and accept connections sent four fifths of the fragments, up to 11.6 V each, while 200 medium holders sent only their own vote.
+
+| option | result |
+| --- | --- |
+| Assign medium holders more voters | Not built. A medium link needs 0.55 s for each vote, which a burst would wait for. |
+| The voter selects a medium delegate if its last round was long | Not built. A burst that is slow for another reason would then stay slow. |
+| **The delegate passes a vote on, once the voting has lasted 2.3 s and is not ending** | A fast server sends up to about 5 V of fragments. The mean upload grows by 0.05 V, and the median acknowledgement from 1.7 to 1.9 s. |
+
+The target of 10 V for the worst peer is still missed. In rounds 3 and 4, the worst peers had 14.2 and 14.6 V:
+
+- A cell's leader sends 106 holders an entry, a request for receipts and often a view, about 24 times: 6.4 V, and 1.5 V of TCP acknowledgements. Half as many batches
+  would save about 4 V, and add 1.3 s to each acknowledgement (calculated). Views without the absent voters that hold nothing, and requests without their lists, would save about 1 V each.
+- A fast server can also write a part of the stored sum (3.7 V), stream a slice's counts (3.2 V) and relay. No role is assigned with regard to the others.
+
+Sending nothing to a holder that the leader reports as absent changed neither the retransmissions (7.8 against 7.7 KB) nor the handshakes, and was reverted.
+
+## A backlog defeated the pacing
+
+With 95% of 600 peers behind NAT, the first round's cell closed 50.7 s after the last submit (simulated). Most voters had uploaded three to five times. A delegate's messages
+grew with its backlog, and each counted as one initial window, so its uplink queued for seconds. Its pongs came late, its voters hedged, and that added to every backlog.
+Messages of small fragments now end at that window, and a backlog gets the short burst. The cell then closed after 10.9 s, which a voter that had vanished took anyway.
+The fragments fell from 344 to 130 KB a peer, and the uploads from 3.5 to 1.3.
+
+## A burst's CPU time
+
+`keyboard` on 300 real peers of a busy machine, with tracing: 54 ms of CPU time a peer from the first submit to the last labels. Timers take 11.5 ms, which includes counting;
+23 frames of fragments 9.3 ms; the submit 6.0; a delegate's decoding 4.2; commits 4.3; pings and pongs about 4. A frame of fragments is 90 Python calls, none of which stands out.
+On 32 cores, 1,000 such peers need 1.7 s, so that workload is bound by CPU time there. A voter no longer pings its standby delegate in advance, since the detector
+now probes later candidates in parallel once the first is late. That is a fifth of a burst's pings.

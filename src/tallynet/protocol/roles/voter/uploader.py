@@ -103,8 +103,6 @@ class Uploader:
             self._upload_time = self._clock.now
             if is_hedged:
                 self._pair = self._late_delegates.list_delegates()
-            if is_hedged and not self._pair:
-                self._probe_standby(is_small)
         candidates = self._iterate_delegates(is_small)
         delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
         assert delegate is not None  # the last candidate is this peer
@@ -220,12 +218,6 @@ class Uploader:
         elif delegate in request.unreachable:
             timeout = self._timing.takeover_delay_seconds
         return is_leader_connected and self._clock.now >= self._arrival_time + timeout
-
-    def _probe_standby(self, is_small: bool) -> None:
-        """Call it before the upload, behind which the probe would wait."""
-        delegates = filter(self._detector.watch_peer, self._iterate_delegates(is_small))
-        if next(delegates) != self._index:
-            self._detector.probe_peer(next(delegates), self._upload_time)
 
     def _iterate_delegates(self, is_small: bool) -> Iterator[int]:
         if self._delegate is not None:
