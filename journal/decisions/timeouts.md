@@ -51,3 +51,11 @@ one that returns is asked at once.
 
 Every site that used `Retries` now has a `PendingRequest`. About half only use its backoff, since a router, a relay's fallbacks or an election chooses their recipient. Four
 periodic senders keep their own timers, as they repeat a state and await no answer: the reports of forwarders, confirmations, reports of a loss, and the search for contacts.
+
+## Cost
+
+Simulated `live_fleet` at 250 peers, four rounds of one seed: the mean peer's pings, pongs and handshakes took 12.6 KB a round before the record and 12.5 KB after it, and 12.5
+and 12.4 KB around the [outages](outages.md).
+
+An idle peer made 854 calls in `protocol/` for each heartbeat before, and 896 after both, mostly through the accessors of the record. `suspected` is therefore a plain attribute again, and
+a parent no longer counts its subtree for each unchanged heartbeat. That saved 54 calls.

@@ -75,6 +75,7 @@ class PeerMonitor:
         self._is_server = is_server
         self.environment = environment
         self._table = table = HealthTable()
+        self.suspected = NO_PEERS  # the table's; every role reads it on each check
         self.delays = TransferDelays(self._clock, table, self._index, estimate_queue_seconds)
         self.uplink = UplinkProbe(environment, self.delays, get_height)
         self._watches: dict[int, _Watch] = {}
@@ -91,10 +92,6 @@ class PeerMonitor:
     def hedge_timeout_seconds(self) -> float:
         """How long a reply can take without being a reason to turn to a standby."""
         return self._round_trips.hedge_timeout_seconds
-
-    @property
-    def suspected(self) -> PeerSet:
-        return self._table.suspected
 
     @property
     def overdue(self) -> PeerSet:
@@ -155,10 +152,10 @@ class PeerMonitor:
         if peer == self._index:
             return True
         now = self._clock.now
-        if peer in self._reported and peer not in self._table.suspected:
+        if peer in self._reported and peer not in self.suspected:
             self._adopt_suspicion(peer)
         health = self._table.get_record(peer)
-        is_suspected = peer in self._table.suspected
+        is_suspected = peer in self.suspected
         expiry = now + self._timing.ping_interval_seconds
         if (watch := self._watches.get(peer)) is not None:
             watch.expiry = expiry
@@ -232,7 +229,7 @@ class PeerMonitor:
         for peer in reachable & self.suspected:
             if not self._table.get_record(peer).path_check.is_unanswered:
                 self._table.apply_event(peer, HealthEvent.LISTED, self._clock.now)
-        self._reported = NO_PEERS
+        self.suspected, self._reported = self._table.suspected, NO_PEERS
         self._outage.handle_decision(absent, len(reachable) + len(absent))
         self._lagging.handle_new_height(self._get_height())
 
@@ -433,6 +430,7 @@ class PeerMonitor:
     def _apply_event(self, peer: int, event: HealthEvent, mark: Mark) -> bool:
         """Return whether `peer` is now suspected or has returned. Every component then checks."""
         if is_new_session := self._table.apply_event(peer, event, self._clock.now):
+            self.suspected = self._table.suspected
             self._outbox.count_mark(mark)
             self._clock.schedule_check(self._clock.now + REACTION_DELAY_SECONDS)
         return is_new_session

@@ -61,6 +61,7 @@ class _ServedNode:
     reply_deadline: float = math.inf  # finite while the last heartbeat is unanswered
     server: int | None = None  # of the parent node; None if every candidate is suspected
     sent_count: int | None = None
+    count_time: float = -math.inf  # when a heartbeat last caused a count
     unreachable: PeerSet = NO_PEERS  # the first of the fleet's, while it lacks a quorum
     quorum_reason: str = ""  # as the root last reported it
     primary_expiry: float = -math.inf  # of the last heartbeat that was no copy for a backup
@@ -154,17 +155,16 @@ class Heartbeats:
             expiry = now + self._timing.failover_timeout_seconds
             if not heartbeat.is_backup:
                 served.primary_expiry = expiry
+            previous = served.reports[heartbeat.node].get(sender)
             served.reports[heartbeat.node][sender] = _Report(
                 heartbeat.reachable, expiry, heartbeat.is_backup
             )
             if served is not self._own:
                 served.expiry = expiry
-            if served.node == ROOT_NODE:
-                self._count_as_root(served)
-                served.quorum_reason = explain_quorum()
-            elif served.sent_count not in (None, self._count_subtree(served)):
-                served.send_time = min(served.send_time, now + self._timing.retry_delay_seconds)
-                self._clock.schedule_check(served.send_time)
+            # A count takes a step for each child, so an unchanged report rarely causes one.
+            is_changed = previous is None or previous.positions != heartbeat.reachable
+            if is_changed or now >= served.count_time + self._timing.retry_delay_seconds:
+                self._update_count(served, explain_quorum)
             reply = self._build_reply(served, heartbeat.node, sender, heartbeat.is_backup)
         self._outbox.send_message(sender, replace(reply, is_voting=is_voting))
 
@@ -211,6 +211,15 @@ class Heartbeats:
                 and (self._is_below_quorum(served.fleet_count) or self._is_quorum_expiring(served))
             ):
                 self._request_copies(served)
+
+    def _update_count(self, served: _ServedNode, explain_quorum: Callable[[], str]) -> None:
+        served.count_time = now = self._clock.now
+        if served.node == ROOT_NODE:
+            self._count_as_root(served)
+            served.quorum_reason = explain_quorum()
+        elif served.sent_count not in (None, self._count_subtree(served)):
+            served.send_time = min(served.send_time, now + self._timing.retry_delay_seconds)
+            self._clock.schedule_check(served.send_time)
 
     def _start_height(self, fleet_count: int | None) -> None:
         previous, now = self._own, self._clock.now
@@ -467,8 +476,6 @@ class Heartbeats:
 
     def _is_lost(self, peer: int) -> bool:
         """The packet loss of an overloaded link breaks connections to peers that are running."""
-        if peer not in self._detector.suspected:
-            return False
         loss = self._detector.get_disconnection(peer)
         return loss is None or self._clock.now >= loss.time + self._detector.delays.get_delay(peer)
 
@@ -489,7 +496,7 @@ class Heartbeats:
         """Return the positions of the reachable acceptors in the subtree of `child`."""
         layout, suspected = self._history.epoch.layout, self._detector.suspected
         owner = layout.ranked[child]
-        if self._is_lost(owner) and not layout.tree.get_child_nodes(child):
+        if owner in suspected and self._is_lost(owner) and not layout.tree.get_child_nodes(child):
             return NO_PEERS
         if reports := self._list_reports(served, child):
             # A child that does not reach the owner reports to a substitute.
