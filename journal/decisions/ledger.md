@@ -58,7 +58,7 @@ An `Abort` first closes the cells that can close, and releases the others. Carry
 
 - **Only a checkpoint recovers.** An `Abort` could recover too and save a height, but the poll would then have to ask for the open cells' votes.
 - **The recovery checkpoint keeps the layout.** The abort may have left out servers with partial links, which answer the poll.
-- **Corrupt fragments look recoverable for ever.** So a release names a vote as *abandoned* if all of its holders answered, or if it was recovered once.
+- **Corrupt fragments look recoverable for ever.** So a release names a vote as *abandoned* if all of its holders answered, or if it was recovered before and the poll reaches each holder that was silent, or after its third recovery.
 - **No waiver.** A `Final` waits until a majority of the servers has the sum of the recovered votes. With 2 of 5 servers left, format 6 finalized and
   the round now waits for the operator. Three directed tests gained that step. While it waits, checkpoints are allowed again, since removals need one.
 - **The slot of a wiped voter is no longer guarded** (`SlotFree`, `is_exclusive`). That cost two message fields, a round trip for every restarted voter, and

@@ -52,3 +52,9 @@ returned servers already has a backoff, and already makes the fold of all batche
 
 After a lost or unproven disk, the status is null after a checkpoint, a fold and a second checkpoint, where the repair of a small network took about a second. A holder that missed a few votes never gets them; the fold rebuilds
 those that a count needs.
+
+## Checkpoints that record nothing
+
+- Under a partial link, two proposers take turns, and each `Final` omits the other side. Renewals alternated, and each reset the other's backoff. Now only a `Final` that lists both sides resets it.
+- A proposer that misses a server which the cells reach waits two job timeouts before it closes running cells for a final round's sum: that server would finish the checkpoint without the sum.
+- A sum that a decision omits because keepers have restarted is stored again, and recorded without a second delay. Keeping each round's deadline across all decisions was rejected: with two proposers, empty checkpoints could then starve the round.

@@ -81,6 +81,16 @@ def admit_votes(simulation, peers):
     simulation.wait_for_answers(TIMEOUT_SECONDS)
 
 
+def recover_batch(simulation):
+    """Have cell 0's votes listed, released and recovered. The caller must prevent their fold."""
+    chain = simulation.chain
+    request_checkpoint(simulation)
+    simulation.request_abort(0, batch_cell=(chain.epoch.ledger.batches[-1].height, 0))
+    simulation.wait_until(
+        lambda: chain.epoch.ledger.has_recovered_batch, TIMEOUT_SECONDS, "the recovery"
+    )
+
+
 def run_round(simulation, voters):
     """Make the current round final with the votes of `voters`, and return it."""
     submit_votes(simulation, voters)

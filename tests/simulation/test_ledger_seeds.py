@@ -17,9 +17,11 @@ from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
+    recover_batch,
     request_checkpoint,
     run_round,
     start_network,
+    submit_votes,
 )
 
 SEEDS = range(FIRST_CHURN_SEED, FIRST_CHURN_SEED + 16)
@@ -42,13 +44,6 @@ MISTAKES = {
                 "[0] != epoch.height or",
                 "[0] < epoch.round_height or",
             )
-        ],
-    ),
-    "round_is_final_before_its_recovered_votes_are_stored": (
-        "no stored sum has the recovered votes",
-        [
-            Patch(Proposer._is_recovery_complete, "ledger.has_recovered_batch or", ""),
-            Patch(ledger_checks.check_ledger_changes, "ledger.has_recovered_batch:", "False:"),
         ],
     ),
     "sum_that_the_last_decision_does_not_name_is_deleted": (
@@ -106,3 +101,27 @@ def test_sum_from_before_an_abort_is_caught():
     patch = Patch(LedgerSums.demand_tally, "ledger.attempt, start, stop)", "1, start, stop)")
     with apply_patches([patch]), pytest.raises(ViolationError, match="ledger_sum"):
         release_a_batch_during_its_fold()
+
+
+def finish_a_round_while_no_sum_can_be_stored():
+    members = [build_member(index, is_intermittent=index >= 4) for index in range(6)]
+    simulation = start_network(members, FIXED_RATES)
+    simulation.network.lost_types = {StoreBlob}
+    admit_votes(simulation, [4])
+    simulation.stop_peers([4])
+    recover_batch(simulation)
+    submit_votes(simulation, range(4))
+    simulation.scheduler.advance_time(30)
+    simulation.network.lost_types = set()
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() == set(range(5))
+
+
+def test_final_before_the_sum_of_its_recovered_votes_is_caught():
+    """Too few seeds expose this mistake. The second patch removes the acceptors' guard."""
+    finish_a_round_while_no_sum_can_be_stored()
+    patches = [
+        Patch(Proposer._is_recovery_complete, "ledger.has_recovered_batch or", ""),
+        Patch(ledger_checks.check_ledger_changes, "ledger.has_recovered_batch:", "False:"),
+    ]
+    with apply_patches(patches), pytest.raises(ViolationError, match="no stored sum has the rec"):
+        finish_a_round_while_no_sum_can_be_stored()

@@ -160,3 +160,16 @@ def test_over_a_twelfth_of_a_large_cell_fails_during_the_repair_of_new_disks(unr
         simulation.stop_peers([server])
         simulation.network.lost_types.clear()
     check_missing_until_return(simulation, [10, 11], unrecorded_sums)
+
+
+def test_sum_that_a_decision_omits_because_of_restarts_waits_for_no_second_delay():
+    simulation = start_with_final_rounds(3)
+    height, chain = simulation.chain.epoch.height, simulation.chain
+    simulation.scheduler.advance_time(5)
+    proposer = get_status(simulation, 0).proposer
+    keepers = [server for server in range(3) if server != proposer]
+    simulation.stop_peers(keepers)
+    start_peers(simulation, keepers)
+    simulation.wait_until(lambda: chain.epoch.height > height, TIMEOUT_SECONDS, "the checkpoint")
+    assert not chain.decisions[-1].stored
+    simulation.wait_until(lambda: chain.decisions[-1].stored, 15, "the recorded sum")

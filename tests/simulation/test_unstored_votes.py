@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.margins import wait_for_shares
@@ -12,6 +13,7 @@ from tests.simulation.support import (
     admit_votes,
     get_status,
     list_running_peers,
+    recover_batch,
     run_round,
     start_network,
     start_peers,
@@ -21,12 +23,15 @@ from tests.simulation.test_outages import ABSENT_SERVERS, PHONES, SERVERS, VOTER
 from tests.simulation.test_removals import submit_removals, wait_for_removal
 
 
-def start_fold(seed=0):
+def start_fold(seed=0, is_recovered=False):
     """Return a network that has just ended the height in which server 0 alone has a vote."""
     simulation = start_servers_and_phones(len(SERVERS), len(PHONES), seed)
     simulation.stop_peers(ABSENT_SERVERS)
     admit_votes(simulation, [VOTER])
     simulation.stop_peers([VOTER])
+    if is_recovered and not simulation.chain.epoch.ledger.has_recovered_batch:
+        simulation.network.lost_types.add(StoreBlob)
+        recover_batch(simulation)
     height = get_status(simulation, 0).height
     simulation.network.lost_types.add(FragmentsReply)
     simulation.start_peers(ABSENT_SERVERS)
@@ -51,9 +56,10 @@ def check_round_stays_missing(simulation, peers, seconds, summed_voter=None):
             assert is_round_missing(simulation, peers)
 
 
+@pytest.mark.parametrize("is_recovered", [False, True])
 @pytest.mark.parametrize("seed", range(3))
-def test_only_holder_stops_during_the_fold(seed):
-    simulation = start_fold(seed)
+def test_only_holder_stops_during_the_fold(seed, is_recovered):
+    simulation = start_fold(seed, is_recovered)
     simulation.stop_peers([0])
     check_round_stays_missing(simulation, ABSENT_SERVERS, 120)
     start_peers(simulation, [0])

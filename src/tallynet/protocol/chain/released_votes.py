@@ -7,12 +7,14 @@ another: the holders that logged an acknowledged vote may all be lost.
 
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import cached_property
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.placement.released_layout import ReleasedCell
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import Admissions, compute_closed_set_checksum
+from tallynet.protocol.records.decision import Abort
 from tallynet.protocol.records.inventory import Inventory, StoredVote
 
 
@@ -41,7 +43,9 @@ class ReleasedVotes:
         return tuple(_build_batch(*item) for item in sorted(closed_sets.items()))
 
     def has_silent_cell(self, silent: PeerSet) -> bool:
-        """Return whether the holders among `silent` can be the only ones that know a vote."""
+        """Return whether the holders among `silent` can be the only ones that have a vote."""
+        if self._holders_of_unlisted_votes & silent:
+            return True
         registered = self._epoch.registry.indices
         holder_sets = (cell.rule.members & registered for cell in self._iterate_cells())
         return any(2 * len(holders & silent) > len(holders) for holders in holder_sets)
@@ -65,6 +69,21 @@ class ReleasedVotes:
             and not self._has_earlier_removal(holders)
             for holders in {cell.rule.members for cell in self._iterate_cells()}
         )
+
+    @cached_property
+    def _holders_of_unlisted_votes(self) -> PeerSet:
+        """Those of the votes that an abort has taken out of the ledger, and that are still out."""
+        epoch, ledger, holders = self._epoch, self._epoch.ledger, NO_PEERS
+        unlisted = epoch.registry.indices - ledger.voters
+        for height in range(min(ledger.released, default=epoch.height), epoch.height):
+            outcome = self._history.get_decision(height).outcome
+            for release in outcome.released if isinstance(outcome, Abort) else ():
+                abandoned = ledger.abandoned.get(release.height, NO_PEERS)
+                if voters := (release.voters & unlisted) - abandoned:
+                    for cell in self._history.load_released_layout(release.height).cells:
+                        if cell.voters & voters:
+                            holders |= cell.rule.members
+        return holders
 
     def _has_earlier_removal(self, holders: PeerSet) -> bool:
         """Return whether an earlier removal has needed the same evidence for this cell."""

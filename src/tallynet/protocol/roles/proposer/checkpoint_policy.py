@@ -106,7 +106,7 @@ class CheckpointPolicy:
             return None
         if self._returned.is_renewal_due or supervisor.losses.list_proven_losses(LossKind.READ):
             return Mark.CHECKPOINT_FOR_RENEWAL
-        if self._is_recording_due() or self._is_open_sum_due():
+        if (self._is_recording_due() and not self._may_have_rival(fleet)) or self._is_open_sum_due():
             return Mark.CHECKPOINT_FOR_SUM
         delay = self._timing.membership_delay_seconds if supervisor.is_voting else 0
         if not self._changes:
@@ -121,6 +121,16 @@ class CheckpointPolicy:
         has_changes = joins or plan.applied or plan.accepted or self._changes.key_orders
         is_outdated |= bool(self._changes.registrations)
         return Mark.CHECKPOINT_FOR_MEMBERSHIP if has_changes or is_outdated else None
+
+    def _may_have_rival(self, fleet: FleetState) -> bool:
+        """A server that the poll misses, unlike the cells, may lead beside this peer.
+
+        It would finish the checkpoint without this peer's sums. So the round's `Final` gets a turn.
+        """
+        layout, supervisor = self._epoch.layout, self._supervisor
+        missed = (layout.placement.servers & layout.reachable) - fleet.reachable
+        is_early = self._clock.now < self._start_time + 2 * self._timing.job_timeout_seconds
+        return is_early and supervisor.is_voting and bool(missed - supervisor.unreachable)
 
     def _is_recording_due(self) -> bool:
         """Return whether a decision should record the sum of a final round, or its loss."""

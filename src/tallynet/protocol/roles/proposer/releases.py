@@ -8,9 +8,12 @@ from msgspec.structs import replace
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.records.batch import Batch, Release
-from tallynet.protocol.records.decision import Abort, AbortCause
+from tallynet.protocol.records.decision import Abort, AbortCause, Checkpoint
 from tallynet.protocol.records.ledger import Ledger, release_batches
 from tallynet.protocol.roles.proposer.loss_reports import Loss
+
+# Of one vote. Its fragments may be corrupt, while another of its holders has failed for good.
+MAX_RECOVERY_COUNT = 3
 
 
 def plan_releases(
@@ -26,7 +29,7 @@ def plan_releases(
     if abort.cause in (AbortCause.TALLY_TIMEOUT, AbortCause.LOST_LABELS):  # no cell is singled out
         # The poll can reach a holder that no executor reaches. Each recovery would then time out.
         for loss in losses:
-            if loss.voter is not None and _is_recovered(ledger, loss):
+            if loss.voter is not None and _is_recovery_futile(history, ledger, loss, reachable):
                 abandoned[loss.height] |= PeerSet.from_indices([loss.voter])
         released = (replace(r, abandoned=abandoned[r.height]) for r in release_batches(ledger))
         return replace(abort, released=tuple(released))
@@ -34,7 +37,7 @@ def plan_releases(
     cells: dict[int, PeerSet] = defaultdict(PeerSet)  # by height
     for loss in losses:
         cells[loss.height] |= PeerSet.from_indices([loss.cell_index])
-        if loss.voter is not None and _is_unreadable(ledger, loss):
+        if loss.voter is not None and _is_unreadable(history, ledger, loss, reachable):
             abandoned[loss.height] |= PeerSet.from_indices([loss.voter])
     for index in closed.nonempty_cells:  # its count would cause the next abort
         cell = epoch.layout.cells[index]
@@ -57,12 +60,23 @@ def plan_releases(
     return replace(abort, batch=batch if kept else None, released=tuple(releases))
 
 
-def _is_unreadable(ledger: Ledger, loss: Loss) -> bool:
+def _is_unreadable(history: History, ledger: Ledger, loss: Loss, reachable: PeerSet) -> bool:
     """Return whether the fragments are corrupt, so that each inventory would show the vote."""
-    return _is_recovered(ledger, loss) or all(peer == loss.voter for peer in loss.silent_sources)
+    have_all_answered = all(peer == loss.voter for peer in loss.silent_sources)
+    return have_all_answered or _is_recovery_futile(history, ledger, loss, reachable)
 
 
-def _is_recovered(ledger: Ledger, loss: Loss) -> bool:
-    return any(
-        batch.height == loss.height and loss.voter in batch.vote_ids for batch in ledger.batches
-    )
+def _is_recovery_futile(history: History, ledger: Ledger, loss: Loss, reachable: PeerSet) -> bool:
+    """A holder that the poll misses too may have stopped since the vote's last recovery."""
+    if not _has_recovered_vote(ledger.batches, loss):
+        return False
+    if all(peer == loss.voter or peer in reachable for peer in loss.silent_sources):
+        return True
+    outcomes = (history.get_decision(h).outcome for h in range(loss.height, history.height))
+    checkpoints = (outcome for outcome in outcomes if isinstance(outcome, Checkpoint))
+    count = sum(_has_recovered_vote(checkpoint.recovered, loss) for checkpoint in checkpoints)
+    return count >= MAX_RECOVERY_COUNT
+
+
+def _has_recovered_vote(batches: Iterable[Batch], loss: Loss) -> bool:
+    return any(batch.height == loss.height and loss.voter in batch.vote_ids for batch in batches)

@@ -49,12 +49,16 @@ class ReturnedServers:
         return self._timing.checkpoint_delay_seconds * 2.0 ** (count - 1) if count else 0
 
     def _count_futile_renewals(self) -> int:
-        """Count these servers' renewals since a `Final` last listed them all as reachable."""
-        count, height = 0, self._epoch.height
+        """Count these servers' renewals since a `Final` last listed them all as reachable.
+
+        It must list the servers of later renewals too: the sides of a partial link take turns.
+        """
+        count, height, renewed = 0, self._epoch.height, self.peers
         for earlier in reversed(range(max(BOOTSTRAP_HEIGHT, height - MAX_LOOKBACK_COUNT), height)):
             decision = self._history.get_decision(earlier)
             if isinstance(decision.outcome, Checkpoint):
                 count += decision.outcome.returned_servers == self.peers
-            elif isinstance(decision.outcome, Final) and self.peers <= decision.reachable:
+                renewed |= decision.outcome.returned_servers
+            elif isinstance(decision.outcome, Final) and renewed <= decision.reachable:
                 break
         return count

@@ -50,6 +50,7 @@ class FoldDriver:
         self._unstored_rounds: list[int] = []  # the final ones without a recorded sum
         self._sums: dict[int, Sum] = {}  # by round
         self._recording_time = math.inf
+        self._omission_height: int | None = None  # its decision omits sums because of restarts
 
     def handle_new_height(self) -> None:
         self._height_time, self._start_time, self._is_started = self._clock.now, None, False
@@ -71,6 +72,7 @@ class FoldDriver:
         `restarted` has each server whose process may have started during this height.
         """
         if self._sums and not are_receipts_reliable(self._history, restarted):
+            self._omission_height = self._history.height
             return ()
         return tuple(stored for _, stored in sorted(self._sums.items()))
 
@@ -101,8 +103,9 @@ class FoldDriver:
             return
         for number in self._select_rounds() if self._check_start() else ():
             if self._run_fold(history.get_last_height(number), self._is_overdue(number)):
-                time = self._clock.now + self._timing.checkpoint_delay_seconds
-                self._recording_time = min(self._recording_time, time)
+                has_waited = self._omission_height == history.height - 1
+                delay = 0 if has_waited else self._timing.checkpoint_delay_seconds
+                self._recording_time = min(self._recording_time, self._clock.now + delay)
 
     def _check_start(self) -> bool:
         """Even the proposer's poll would compete with the labels of the last decision."""
