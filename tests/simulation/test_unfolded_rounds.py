@@ -163,7 +163,10 @@ def test_over_a_twelfth_of_a_large_cell_fails_during_the_repair_of_new_disks(unr
 
 
 def test_sum_that_a_decision_omits_because_of_restarts_waits_for_no_second_delay():
-    simulation = start_with_final_rounds(3)
+    simulation = start_servers_and_phones(3, PEER_COUNT - 3)
+    for node in simulation.nodes.values():  # a renewal would have the sum recorded at once
+        node.has_boot_record = True
+    run_round(simulation, range(PEER_COUNT))
     height, chain = simulation.chain.epoch.height, simulation.chain
     simulation.scheduler.advance_time(5)
     proposer = get_status(simulation, 0).proposer

@@ -106,7 +106,9 @@ class CheckpointPolicy:
             return None
         if self._returned.is_renewal_due or supervisor.losses.list_proven_losses(LossKind.READ):
             return Mark.CHECKPOINT_FOR_RENEWAL
-        if (self._is_recording_due() and not self._may_have_rival(fleet)) or self._is_open_sum_due():
+        if (
+            self._is_recording_due() and not self._may_have_rival(fleet)
+        ) or self._is_open_sum_due():
             return Mark.CHECKPOINT_FOR_SUM
         delay = self._timing.membership_delay_seconds if supervisor.is_voting else 0
         if not self._changes:
