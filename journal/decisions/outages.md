@@ -39,6 +39,7 @@ No running server became `MISSING` in either run. In one run of 250 real peers, 
 
 - **The attempt after an abort** had no outage: with small cells no peer watches 8 servers, and each waited again for peers that the decision listed as absent. That was
   [hang-133](../bugs/hang-133-slow-round-of-a-bare-quorum.md). Such peers now get the short timeout, but only if they are a fifth of the fleet: in `live_fleet`, most absent peers are back, and a slow handshake must not cost them a role.
+- **A notice of 1 s circulated for ever.** A pong passes it on at the instant of its arrival, so rounding down took nothing off. The test had let time pass between the two. Each hop now subtracts a tick first.
 - **Absent peers started new outages,** whenever repair looked for them. They no longer count.
 - **A test of redirections failed,** since the leader found a partition 3 s earlier. It sent one request less during it, and every second request moves fragments. The count now restarts when holders return.
 - **The decision after an outage listed dead peers as reachable.** A leader watched only its holders and its missing voters, so a voter that fell silent after its admission

@@ -244,11 +244,12 @@ def test_notice_of_an_outage_shortens_the_timeout_of_each_peer_once(parts):
     assert (list(detector.missing), list(detector.suspected)) == ([], [1, 2])
 
 
-def test_outage_ends_although_its_notice_circulates(parts):
-    detector, seconds = parts.detector, 1_000
-    while seconds:
-        detector.handle_message(1, Pong(1, outage_seconds=seconds))
-        parts.begin_check(parts.clock.now + 0.3)
-        detector.send_ping(1)
-        seconds = parts.take_messages()[-1][1].outage_seconds
-        assert parts.clock.now <= parts.timing.demand_lease_seconds
+def test_notice_of_an_outage_dies_out_although_each_peer_passes_it_on_at_once():
+    seconds = 1_000
+    for _ in range(round(Timing().demand_lease_seconds)):
+        parts = PeerParts()
+        parts.detector.handle_message(1, Pong(1, outage_seconds=seconds))
+        parts.detector.send_ping(1)
+        ((_, ping),) = parts.take_messages()
+        seconds = ping.outage_seconds
+    assert seconds == 0

@@ -53,8 +53,8 @@ class Outage:
 
     @property
     def remaining_seconds(self) -> int:
-        """It is rounded down, so that passing it on never prolongs the outage."""
-        return int(max(0.0, self._end_time - self._clock.now))
+        """It is less than was received, even at the same instant, so that each notice dies out."""
+        return int(max(0.0, self._end_time - self._clock.now - self._timing.tick_interval_seconds))
 
     @property
     def timeout_seconds(self) -> float:
