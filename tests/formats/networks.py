@@ -9,6 +9,7 @@ import io
 import json
 import socket
 import tempfile
+import time
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -38,6 +39,7 @@ FIRST_PORTS = {
     "gateways": 20_700,
 }
 API_PORT_OFFSET = 50
+LOCK_TIMEOUT_SECONDS = 480  # the networks of all other formats may run first
 PROBE_COUNT = 120
 CLASS_COUNT = 40
 WAIT = f"timeout={HANG_TIMEOUT_SECONDS}"
@@ -60,7 +62,11 @@ def lock_ports(network_name):
         with contextlib.suppress(OSError):
             return socket.create_server(("127.0.0.1", FIRST_PORTS[network_name] - 1))
 
-    with wait_until(bind_lock_port):
+    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    while (lock := bind_lock_port()) is None:
+        assert time.monotonic() < deadline, f"another process keeps running {network_name}"
+        time.sleep(0.1)
+    with lock:
         yield
 
 
