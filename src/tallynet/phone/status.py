@@ -21,6 +21,7 @@ _NETWORK_CAUSES = frozenset[Cause](
         "waiting_for_confirmations",
     }
 )
+_REMOVAL_REASON = "this peer was removed from the network"  # as a peer reports it
 REFUSAL_CAUSES: dict[str, Cause] = {
     "revoked": "removed",
     "invalid_ticket": "void_certificate",
@@ -61,7 +62,8 @@ def adapt_status(status: _Status, phone: RunningPhone, is_connected: bool) -> _S
     state, cause, progress = phone.state, status.cause, status.progress
     if phone.refusal is not None:
         cause = REFUSAL_CAUSES.get(phone.refusal.code, "catching_up")
-        progress = replace(progress, reason=f"the gateways refuse this phone: {phone.refusal}")
+        reason = f"the gateways refuse this phone: {phone.refusal}"
+        progress = replace(progress, reason=_REMOVAL_REASON if cause == "removed" else reason)
     elif state.contradiction is not None:
         cause, progress = "diverged", replace(progress, reason=DIVERGENCE_REASON)
     elif phone.is_enrolling:

@@ -227,7 +227,8 @@ class FragmentReconstruction:
 
     def _is_outbound_source(self, voter: int) -> bool:
         """Return whether only the peers to which `voter` has connected can fetch its vote."""
-        is_outbound = voter != self._index and not self._epoch.registry.members[voter].is_dialable
+        member = self._epoch.registry.members[voter]
+        is_outbound = not (voter == self._index or member.is_dialable or member.is_intermittent)
         return is_outbound and self._store.custody.is_listed
 
     def _list_queued_rebuilds(self) -> list[Rebuild]:
