@@ -19,7 +19,9 @@ from tallynet.protocol.messages.tallying import (
 from tallynet.protocol.placement.task_graph import Edge, Task
 from tallynet.protocol.records.cell_log import compute_closed_set_checksum
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.tallying import count_stream
 from tallynet.protocol.services.tallying.count_stream import MIN_VOTE_COUNT
+from tallynet.protocol.services.tallying.slice_counter import estimate_counting_nanoseconds
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -128,6 +130,22 @@ def test_burst_of_votes_is_not_streamed():
     simulation = start_network(PEER_COUNT, FIXED_RATES, holders_per_cell=36)
     run_round(simulation, range(PEER_COUNT))
     assert not simulation.count_marks()[Mark.COUNT_STREAMED]
+
+
+@pytest.mark.parametrize(("votes_per_step", "is_streamed"), [(5, True), (1, False)])
+def test_increment_is_one_step_and_a_count_of_many_steps_is_not_streamed(
+    monkeypatch, votes_per_step, is_streamed
+):
+    step_nanoseconds = votes_per_step * estimate_counting_nanoseconds(3, 4)
+    monkeypatch.setattr(count_stream, "STEP_NANOSECONDS", step_nanoseconds)
+    simulation, last_voters, messages = start_voting()
+
+    assert len(run_round(simulation, last_voters).counted) == PEER_COUNT
+
+    vote_counts = [m.vote_count for _, _, m in select_messages(messages, CountIncrement)]
+    assert bool(vote_counts) == is_streamed != bool(list_whole_counts(messages))
+    assert all(count < 2 * MIN_VOTE_COUNT for count in vote_counts)
+    check_no_single_vote_is_shown(messages)
 
 
 @pytest.mark.parametrize("vote_interval_seconds", [0, 0.15])

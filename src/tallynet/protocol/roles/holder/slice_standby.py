@@ -93,7 +93,7 @@ class SliceStandby:
             (is_long or entry_count - state.is_closed >= MIN_STREAMED_ENTRY_COUNT)
             and find_last_cut(len(state.admissions), MIN_CUT_DISTANCE) > 0
             and store.allows_hedges
-            and is_streamable(store.epoch.graph)
+            and is_streamable(store, self._cell)
         )
         if self._assignments is None:
             self._assign_slices()
@@ -211,7 +211,7 @@ class SliceStandby:
         assignment.gap_times = self._update_gap_times(slice_index, assignment, assignment.gap_times)
         if assignment.executor == self._index:
             self._pull_slices(slice_index, assignment, self._detector.hedge_timeout_seconds)
-        elif self._closed_time == math.inf and not is_streamable(self._store.epoch.graph):
+        elif self._closed_time == math.inf and not is_streamable(self._store, self._cell):
             self._pull_slices(slice_index, assignment, self._timing.pull_delay_seconds)
 
     def _pull_slices(self, slice_index: int, assignment: _Assignment, delay: float) -> None:

@@ -21,10 +21,14 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.tallying import CountIncrement, IncrementRequest
-from tallynet.protocol.placement.task_graph import Edge, Task, TaskGraph, TaskKind
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
 from tallynet.protocol.records.cell_log import Admissions, compute_closed_set_checksum
 from tallynet.protocol.services.tallying.fragment_store import VoteKey
-from tallynet.protocol.services.tallying.slice_counter import estimate_counting_nanoseconds
+from tallynet.protocol.services.tallying.slice_counter import (
+    STEP_NANOSECONDS,
+    estimate_counting_nanoseconds,
+)
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.protocol.services.tallying.work_queue import WorkGroup
 from tallynet.tally.codec import VectorCodec
@@ -38,8 +42,9 @@ MIN_CUT_DISTANCE = 2 * MIN_VOTE_COUNT
 MAX_CUT_COUNT = 32  # of a cell's log
 # Until the voting is ending, an increment has at least this share of the cell's voters.
 EARLY_INCREMENT_PERCENT = 25
-# Of the slices of one message, which is one step of the work queue.
-MAX_INCREMENT_BYTES = 200_000
+# A message is one step of the work queue, and its consumer keeps it until the close. So a count of
+# more steps is not streamed: its memory would grow with the votes, and not with the tally.
+MAX_STEP_COUNT = 32
 # Of the slices of a last increment. The copies of a larger one would delay it on the uplink.
 MAX_COPIED_INCREMENT_BYTES = 40_000
 EXECUTOR_COUNT = 2
@@ -57,10 +62,14 @@ class _Cursor(NamedTuple):
     is_requested: bool = False  # whether the recipient has asked for the further ones
 
 
-def is_streamable(graph: TaskGraph) -> bool:
+def is_streamable(store: VoteStore, cell: Cell) -> bool:
     """With one cell, a count stays on its holder."""
-    is_merged = graph.get_kind(Task(1, 0, 0)) is TaskKind.MERGE
-    return is_merged and graph.count_fanout <= MAX_WATCHED_CONSUMER_COUNT
+    graph = store.epoch.graph
+    return (
+        graph.get_kind(Task(1, 0, 0)) is TaskKind.MERGE
+        and graph.count_fanout <= MAX_WATCHED_CONSUMER_COUNT
+        and len(cell.voters) * _estimate_slice_cost(store) <= MAX_STEP_COUNT * STEP_NANOSECONDS
+    )
 
 
 def find_last_cut(vote_count: int, distance: int = MIN_VOTE_COUNT) -> int:
@@ -213,7 +222,7 @@ class CountStream:
     ) -> Steps[None]:
         height, slice_index = self._epoch.height, self._task.part
         rows = self._epoch.graph.get_range(self._task)
-        max_count = MAX_INCREMENT_BYTES // max(1, self._store.estimate_fragment_bytes())
+        max_count = STEP_NANOSECONDS // (slice_cost := _estimate_slice_cost(self._store))
         step = max(1, max_count // MIN_VOTE_COUNT) * MIN_VOTE_COUNT
         cuts = [start, *range(start + step, find_last_cut(len(votes)) + 1, step), len(votes)]
         for first, last in itertools.pairwise(cuts):
@@ -230,8 +239,13 @@ class CountStream:
                 fields = (edge, *checksums, len(slices), payloads[edge], is_last)
                 self._outbox.count_mark(Mark.COUNT_STREAMED)
                 self._outbox.send_message(peer, CountIncrement(height, height, *fields))
-            cost = sum(estimate_counting_nanoseconds(len(d), rows[1] - rows[0]) for d in slices)
-            yield cost + CODEC_NANOSECONDS * len(tally.classes)
+            yield slice_cost * len(slices) + CODEC_NANOSECONDS * len(tally.classes)
+
+
+def _estimate_slice_cost(store: VoteStore) -> int:
+    """Return the CPU time for counting a slice of the mean size, in nanoseconds."""
+    probe_count = store.epoch.settings.probe_count // store.epoch.layout.slice_count
+    return estimate_counting_nanoseconds(store.estimate_fragment_bytes(), probe_count)
 
 
 def _compute_checksum(votes: list[VoteKey]) -> int:
