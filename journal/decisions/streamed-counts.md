@@ -61,10 +61,25 @@ before the last submit. Seconds from the last commit to the proposal, of which t
 | the first design | 0.07, 0.07, 0.07 | 0.07, 0.08, 0.07 | 1.12, 1.13, 0.30 | 7.2 |
 
 In the fourth row, the two fast rounds were not traced. The slow one is also what the loss of both holders
-costs. It waited for two hedge timeouts in turn; probing during the first cut it to 1.07 s.
+cost at first.
 With mobile links a commit takes 0.11 s and not 0.05, and the first part gains that much.
 
 The second executor is the expensive part, and decides the worst round. Time ranks above bytes.
+
+## Two failures at once
+
+I calculated that both holders of a slice, or both executors, are lost in about one round of twenty. Of the first twelve simulated rounds
+with 620 peers and 3% late dropouts, two had that, and their tallies took 1.9 and 2.2 s. The requests had three serial waits:
+
+| wait | fix |
+| --- | --- |
+| A consumer waited one hedge timeout for a last increment, and then probed its sender for another. | Both at once gave 1.07 s in place of 1.58 above. Now it does not wait: a request that crosses the increment costs only another copy. |
+| A third holder was asked for its whole count. It restored 300 slices, some from delegates that were silent too. | It is asked for the votes after the consumer's last increment, about 15. The whole count follows after 4 s. |
+| A third executor was asked for labels, and asked the first two for its own input. | It runs the MERGE task itself. |
+
+In the small fleet above, the last two fixes cut the loss of both executors from 1.84, 1.84 and 1.77 s to 1.20, 1.19 and 1.13 s, and that of
+both holders from 1.60 to 1.13 s in the one round that it delayed. About three hedge timeouts remain: the proposer's wait before it demands
+anything, which it skips if any peer is known to be lost, and one for each silent peer.
 
 ## Options that were not taken
 
@@ -81,6 +96,9 @@ The second executor is the expensive part, and decides the worst round. Time ran
 - The very first build gained nothing, and doubled the bytes. It ended a stream above 200 KB of slices in
   all. With 60% of the peers behind NAT a cell has 250 voters, so most streams passed that limit just before
   the close. A large increment is now sent in several.
+- A message was bounded by the bytes of its slices. With 40,000 phones, a thousand nearly empty votes then took up to 0.28 s
+  in one call, and a consumer would keep a thousand increments. It is now bounded by the estimated CPU time, and a count of
+  over 32 steps is not streamed. Its holder has counted the votes as they arrived.
 - A restored slice did not wake its stream, which then waited up to 0.5 s for a tick.
 - Whether votes are small enough for hedges was judged by the first stored fragment. One large first vote
   switched them off for its whole cell. It is now the mean.
