@@ -13,6 +13,7 @@ from tallynet.voter_protocol.statements import (
     Confirmation,
     DecidedResult,
     FinalResult,
+    Freshness,
     Participation,
     Receipt,
     Result,
@@ -75,7 +76,7 @@ class Phone:
             if ServerList.decode_record(signed.statement).sequence > self.server_list.sequence:
                 self.server_list = verify_next_list(signed, self.server_list)
         if body.signed is not None:
-            types = (Receipt, Participation, DecidedResult, FinalResult)
+            types = (Receipt, Participation, DecidedResult, FinalResult, Freshness)
             statement = verify_certificate(body.signed, self.server_list, *types)
         if isinstance(statement, Result):
             self.results[statement.round_number] = statement

@@ -1,5 +1,6 @@
 """Invalid, partial and excessive requests, against gateways in the simulator."""
 
+import contextlib
 from collections import Counter
 from random import Random
 
@@ -11,9 +12,12 @@ from tallynet.protocol.roles.gateway import collector, uploads
 from tallynet.protocol.roles.gateway.answers import STATUS_CODES, RefusalError
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.protocol.roles.gateway.routes import PHONE_REQUEST_BURST
+from tallynet.runtime.api.exchange import ApiError
+from tallynet.runtime.gateway import reads
 from tallynet.simulation.server_lists import derive_simulated_key
 from tallynet.voter_protocol.bodies import Transfer, decode_body, encode_body
 from tallynet.voter_protocol.certificates import Signed
+from tallynet.voter_protocol.statements import Presence, Read
 from tests.gateway.simulated import TASK, Fleet, build_phone_member, sign_certificate
 from tests.voter_protocol.support import mutate_bytes
 
@@ -113,6 +117,22 @@ def test_invalid_request_gets_its_error_code(open_fleet):
         assert [reply.code for reply in replies] == [expected_code] * len(requests), replies
 
 
+def build_optional_request(phone, random):
+    network_id = phone.server_list.network_id
+    if random.random() < 0.5:
+        return phone.build_signed_request("read", Read(network_id, phone.index, "/v1/status"))
+    presence = Presence(network_id, phone.index, 1, random.choice([bytes(32), b"n" * 32]))
+    return phone.build_signed_request("presence", presence)
+
+
+def test_mutated_read_targets_are_parsed_or_refused():
+    random, target = Random(1), b"/v1/rounds/1/tally?start=0&stop=2&timeout=9&permission=1.2.AA"
+    for _ in range(3_000):
+        text = mutate_bytes(target, random).decode(errors="replace")
+        with contextlib.suppress(ApiError):
+            assert "timeout" not in reads._build_request(Read(bytes(32), 3, text)).query
+
+
 def test_mutated_requests_get_documented_answers():
     """Statements are also mutated before they are signed, so that they pass that check."""
     fleet, random, codes = Fleet(), Random(1), Counter()
@@ -132,6 +152,7 @@ def test_mutated_requests_get_documented_answers():
                         newcomer.build_signed_request("enrollment", fleet.build_ticket(100)),
                     ),
                     (phone, phone.build_state_request(0, base=1, backlog=1, offset=3, payload="")),
+                    (phone, build_optional_request(phone, random)),
                 ]
             )
             if not request.body:

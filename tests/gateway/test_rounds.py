@@ -474,3 +474,15 @@ def test_confirmations_of_removed_phones_do_not_count():
         fleet.confirm_result(phones, 1)
         fleet.advance_time(30)
         assert fleet.get_peer(0).last_final_round == expected_round
+
+
+def test_late_votes_keep_a_phone_from_expiring():
+    fleet = Fleet(expire_after_rounds=1)
+    *voters, late_phone, absent_phone = fleet.phones
+    for round_number in (1, 2, 3):
+        fleet.run_round(round_number, voters)
+        late_vote = fleet.build_vote(late_phone, round_number)
+        assert fleet.send_request(late_phone, 0, late_vote).code == "round_closed"
+        fleet.advance_time(5)
+
+    assert list(fleet.simulation.chain.epoch.registry.expired) == [absent_phone.index]

@@ -1,15 +1,18 @@
 """Intermittent peers vote and read. The others decide, and do all of the work."""
 
 import pytest
+from msgspec.structs import replace
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.relay import RelayChunk, RelayRequest
+from tallynet.protocol.roles.gateway.routes import Routes
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
+    get_status,
     join_peers,
     list_abort_reasons,
     list_checkpoints,
@@ -91,3 +94,20 @@ def test_phones_get_no_poll_and_are_no_cause_to_bypass_a_relay():
 
     assert recipients and recipients <= set(ALWAYS_ON)
     assert not simulation.count_marks()[Mark.RELAY_BYPASSED]
+
+
+def test_replayed_proof_of_freshness_does_not_make_a_phone_ready(monkeypatch):
+    simulation = start_network([build_member(i, is_intermittent=i == 3) for i in range(4)])
+    prove_freshness = Routes._prove_freshness
+
+    def prove_old_nonce(routes, request, presence):
+        prove_freshness(routes, request, replace(presence, nonce=b"n" * 32))
+
+    monkeypatch.setattr(Routes, "_prove_freshness", prove_old_nonce)
+    simulation.stop_peers([3])
+    simulation.start_peers([3])
+    simulation.scheduler.advance_time(60)
+    assert get_status(simulation, 3).state == "catching_up"
+
+    monkeypatch.undo()
+    simulation.wait_for_catch_up([3], 60)
