@@ -25,16 +25,17 @@ _EXTRA_PEER_COUNT, _EXTRA_SECONDS = 4, 10
 def count_interruptions(simulation: Simulation) -> int:
     """Count the aborts and the checkpoints, except those that only record a final round's sum."""
     return sum(
-        isinstance(item.outcome, Abort | Checkpoint) and not _only_records_final_sums(item)
+        isinstance(item.outcome, Abort | Checkpoint) and not _is_routine(item)
         for item in simulation.chain.decisions
     )
 
 
-def _only_records_final_sums(decision: Decision) -> bool:
-    """Each final round may take one such checkpoint, also without a fault."""
+def _is_routine(decision: Decision) -> bool:
+    """Also without a fault, checkpoints record a final round's sum, and register expired phones."""
+    has_final_sum = any(stored.round_number < decision.round_number for stored in decision.stored)
     return (
         isinstance(outcome := decision.outcome, Checkpoint)
-        and any(stored.round_number < decision.round_number for stored in decision.stored)
+        and (has_final_sum or decision.phones is not None)
         and not (
             outcome.returned_servers or outcome.recovered or decision.joins or decision.removals
         )

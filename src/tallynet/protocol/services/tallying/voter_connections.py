@@ -32,9 +32,9 @@ class VoterConnections:
         self._request = PendingRequest(detector)
 
     def is_connected(self, voter: int) -> bool:
-        detector, members = self._detector, self._history.epoch.registry.members
+        detector, acceptors = self._detector, self._history.epoch.registry.acceptors
         is_heard = detector.was_heard(voter) and voter not in detector.suspected
-        return voter == self._index or (is_heard and voter in members)
+        return voter == self._index or (is_heard and voter in acceptors)
 
     def request_connections(self, final_epoch: Epoch, cell: Cell, voters: PeerSet) -> None:
         """Request those of `voters` that are missing. `cell` is their cell in `final_epoch`."""
