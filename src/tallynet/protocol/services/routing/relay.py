@@ -21,7 +21,6 @@ from tallynet.protocol.messages.relay import (
     RelayReply,
     RelayRequest,
 )
-from tallynet.protocol.placement.placement import LOW_BANDWIDTH_KBPS
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.handover import HandoverEvidence
@@ -383,14 +382,9 @@ class Relay:
         for index, data in enumerate(broadcast.chunks.tail[start:], start):
             chunk = RelayChunk(self._height, child, broadcast.ballot, index, data)
             self._outbox.send_message(server, chunk)
-        if broadcast.is_accept and broadcast.chunks.is_complete and self._is_loss_costly(child):
+        has_subtree = broadcast.is_accept and self._layout.tree.get_child_nodes(child)
+        if has_subtree and broadcast.chunks.is_complete:
             self._outbox.send_trailer(server)
-
-    def _is_loss_costly(self, node: int) -> bool:
-        """Other leaves fetch a proposal whose last packet is lost before the slowest one has it."""
-        owner = self._layout.ranked[node]
-        is_slow = self._layout.placement.get_rate(owner) < LOW_BANDWIDTH_KBPS
-        return is_slow or bool(self._layout.tree.get_child_nodes(node))
 
     def _merge_reply(
         self, broadcast: Broadcast, node: int, reply: Reply, is_complete: bool
