@@ -58,5 +58,7 @@ A tree whose fan-outs follow the rates, or smaller labels, would save more. In t
 
 ## Not explained
 
+Since traced: [hang-500](../bugs/hang-500-decision-waits-for-a-heartbeat.md). The two sections above led to [labels-first.md](labels-first.md) and [relay-tree.md](relay-tree.md).
+
 In one of 34 simulated rounds with 10% dropouts, a relay accepted the proposal and learned of the decision only 10 s later, from its next heartbeat.
 Pinging the cell's leader 2 s after a proposal was built and removed: in a directed test, other messages already brought the height sooner.
