@@ -8,7 +8,7 @@ import itertools
 
 from msgspec.structs import replace
 
-from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import (
@@ -59,7 +59,8 @@ class DecisionPath:
         self._ping_count = 0  # since the decision is overdue
 
     def handle_decided(self, message: Decided) -> None:
-        self._silent_nodes |= message.silent_nodes
+        inner_nodes = PeerSet.from_range(0, self._epoch.layout.tree.inner_count)
+        self._silent_nodes |= message.silent_nodes & inner_nodes  # it is passed on
         if message.entry and self._acceptor.find_proposal(message.decision_hash) is None:
             self._acceptor.verify_entry(message.entry)
 
