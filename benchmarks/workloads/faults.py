@@ -335,15 +335,15 @@ def build_leaders_lost(
 ) -> Workload:
     """A quarter of the servers, with the proposer and three cell leaders, fail in a burst of votes.
 
-    In round 3 half of the votes are acknowledged by then, and in round 5 all. Round 4 starts
+    In round 3 the votes are in transit, and in round 5 half are acknowledged. Round 4 starts
     once they have returned, and has no fault.
     """
     outbound_only = draw_outbound_only(peer_count, seed, outbound_only_share)
     servers = [peer for peer in shuffle_peers(peer_count, seed) if not outbound_only[peer]]
     action, count = "partition" if is_silent else "kill", len(servers) // 4
     faults = [
-        Fault(number, action, peers, trigger, duration_seconds=RECOVERY_SECONDS, leader_count=3)
-        for number, trigger, peers in ((3, HALF, servers[:count]), (5, ALL, servers[::-1][:count]))
+        Fault(3, action, servers[:count], "start", 0.3, RECOVERY_SECONDS, leader_count=3),
+        Fault(5, action, servers[::-1][:count], HALF, 0, RECOVERY_SECONDS, leader_count=3),
     ]
     return replace(
         calm.build_keyboard(peer_count, seed),

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.election import (
     LeaderNotice,
@@ -84,7 +83,6 @@ def test_returning_leader_follows_its_successor(role, is_restarted):
     admit_votes(simulation, others[:3])
     if is_restarted:
         simulation.stop_peers([leader])
-        simulation.nodes[leader].storage.origin = DiskOrigin.CURRENT
     else:
         simulation.cut_off_peers([leader])
     admit_votes(simulation, others[3:6])
@@ -137,3 +135,16 @@ def test_resigning_leader_hands_its_role_over_while_it_runs(role, voter_count):
     assert collect_leaders(simulation, role, range(PEER_COUNT)) == {successor}
     simulation.stop_peers([leader])
     assert len(run_round(simulation, [successor, *others]).counted) == PEER_COUNT - 1
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_successor_keeps_its_role_in_later_rounds(role):
+    simulation = start_second_round()
+    leader, successor, *_ = list_candidates(simulation, role)
+    admit_votes(simulation, [successor])
+    simulation.stop_peers([leader])
+    simulation.scheduler.advance_time(1)
+    start_peers(simulation, [leader])
+    for _ in range(2):
+        run_round(simulation, range(PEER_COUNT))
+        assert collect_leaders(simulation, role, range(PEER_COUNT)) == {successor}

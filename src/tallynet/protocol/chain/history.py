@@ -275,9 +275,9 @@ class History:
             placed, version = rebalance.reachable - rebalance.leaving, rebalance.placement_version
             had_quorum = previous.round_number == position.round_number and previous.quorum_age_ms
             quorum_time = previous.quorum_time if had_quorum else None
-        layout = build_layout(
-            settings, build_placement(settings, registry, placed, version), reachable, leaving
-        )
+        demoted = NO_PEERS if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).demoted
+        placement = build_placement(settings, registry, placed, version)
+        layout = build_layout(settings, placement, reachable, leaving, demoted)
         named = () if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).incarnations
         round_height = self.list_heights(position.round_number).start
         outcome = None if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).outcome

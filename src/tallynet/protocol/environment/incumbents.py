@@ -4,7 +4,9 @@ import itertools
 from collections.abc import Iterable, Iterator
 
 from tallynet.consensus.messages import NO_BALLOT, Ballot
-from tallynet.protocol.placement.layout import Cell, Layout
+from tallynet.protocol.placement.layout import HEIGHTS_PER_ROTATION, Cell, Layout
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 
 
 class Incumbents:
@@ -22,6 +24,20 @@ class Incumbents:
         if height != self._height:
             self._height, self._ballots = height, {}
         self._ballots[cell_index] = max(ballot, self.get_ballot(height, cell_index))
+
+    def select_demoted(self, layout: Layout, height: int) -> PeerSet:
+        """Return `Decision.demoted`, so that elected leaders keep their roles until they rotate."""
+        if height == BOOTSTRAP_HEIGHT:  # its elections only show who has started first
+            return NO_PEERS
+        demoted = layout.demoted if (height + 1) % HEIGHTS_PER_ROTATION else NO_PEERS
+        for cell_index, ballot in self._ballots.items() if height == self._height else ():
+            first = next(
+                layout.iterate_proposers(height)
+                if cell_index is None
+                else layout.cells[cell_index].iterate_leaders(height)
+            )
+            demoted = (demoted | PeerSet.from_indices([first])) - PeerSet(1 << ballot.peer)
+        return demoted
 
     def iterate_leaders(self, cell: Cell, height: int) -> Iterator[int]:
         return self.order_candidates(height, cell.index, cell.iterate_leaders(height))

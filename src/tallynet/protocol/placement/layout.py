@@ -54,6 +54,16 @@ def rotate_items(items: Sequence[int], offset: int) -> Iterator[int]:
     return (items[(offset + step) % len(items)] for step in range(len(items)))
 
 
+def demote_first(candidates: Iterator[int], demoted: PeerSet) -> Iterator[int]:
+    """Exchange the first two candidates if only the first is `demoted`."""
+    if not demoted:
+        return candidates
+    head = list(dict.fromkeys(itertools.islice(candidates, 3)))
+    if len(head) > 1 and head[0] in demoted and head[1] not in demoted:
+        head[:2] = head[1::-1]
+    return itertools.chain(head, candidates)
+
+
 @dataclass(frozen=True, eq=False)
 class Cell:
     index: int
@@ -66,6 +76,7 @@ class Cell:
     rule: QuorumRule
     slow_holders: frozenset[int]  # at high-bandwidth indices, for lack of faster peers
     other_servers: tuple[int, ...]  # those of `other_voters` that accept connections
+    demoted: PeerSet = NO_PEERS  # see `Decision.demoted`
 
     @property
     def required_fragment_count(self) -> int:
@@ -86,6 +97,11 @@ class Cell:
         )
 
     def iterate_leaders(self, height: int) -> Iterator[int]:
+        is_exchangeable = len(self.holders) > 1
+        leaders = self._iterate_planned_leaders(height)
+        return demote_first(leaders, self.demoted) if is_exchangeable else leaders
+
+    def _iterate_planned_leaders(self, height: int) -> Iterator[int]:
         """Yield every peer: two high-bandwidth holders, then further ones and the others in turn.
 
         The others do not rotate, since the last of them can be low-bandwidth. Outbound-only
@@ -165,7 +181,10 @@ class Cell:
 class LazyCells:
     """The cells of a layout. Each is built on its first use, since most peers need only one."""
 
-    def __init__(self, placement: Placement, is_available: Mask) -> None:
+    def __init__(
+        self, placement: Placement, is_available: Mask, demoted: PeerSet = NO_PEERS
+    ) -> None:
+        self._demoted = demoted
         self._placement = placement
         self._is_available = is_available
         self._is_preferred = is_available & placement.preferred_holder_mask
@@ -211,6 +230,7 @@ class LazyCells:
             rule,
             placement.find_slow_peers(holders[: placement.high_bandwidth_count]),
             tuple(peer for peer in others if peer in placement.servers),
+            self._demoted,
         )
 
 
@@ -221,6 +241,7 @@ class Layout:
         placement: Placement,
         reachable: PeerSet,
         leaving: PeerSet = NO_PEERS,
+        demoted: PeerSet = NO_PEERS,
     ) -> None:
         registry, members = placement.registry, placement.registry.members
         self._find_ordinal = members.find_ordinal
@@ -230,7 +251,8 @@ class Layout:
         self.leaving = leaving & registry.indices  # they vote and accept, but get no other role
         self.slice_count = placement.slice_count
         self._is_available = members.build_mask(self.reachable - leaving) & members.dialable_mask
-        self.cells = LazyCells(placement, self._is_available)
+        self.cells = LazyCells(placement, self._is_available, demoted)
+        self.demoted = demoted
 
         self._relay_count = placement.relay_count
         self._settings = settings
@@ -294,7 +316,8 @@ class Layout:
         return self.iterate_workers(peer + int(now // SOURCE_ROTATION_SECONDS))
 
     def iterate_proposers(self, height: int) -> Iterator[int]:
-        return self.iterate_workers(get_proposer_offset(self.placement, height))
+        workers = self.iterate_workers(get_proposer_offset(self.placement, height))
+        return demote_first(workers, self.demoted)
 
     def iterate_repairers(self, height: int, cell_index: int, fragment_index: int) -> Iterator[int]:
         """Yield this layout's holders in the order in which they repair a fragment of `height`.
@@ -368,6 +391,10 @@ def _swap_unavailable(peers: Indices, count: int, is_available: Mask) -> Indices
 
 @lru_cache(maxsize=2)
 def build_layout(
-    settings: Settings, placement: Placement, reachable: PeerSet, leaving: PeerSet = NO_PEERS
+    settings: Settings,
+    placement: Placement,
+    reachable: PeerSet,
+    leaving: PeerSet = NO_PEERS,
+    demoted: PeerSet = NO_PEERS,
 ) -> Layout:
-    return Layout(settings, placement, reachable, leaving)
+    return Layout(settings, placement, reachable, leaving, demoted)

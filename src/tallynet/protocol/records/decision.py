@@ -112,6 +112,8 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     # revokes that: a voter or a backup can return with it.
     lost_rounds: tuple[Natural, ...] = ()
     phones: PhoneChanges | None = None
+    # First candidates of a role that an election has replaced. The second ones keep leading.
+    demoted: PeerSet = NO_PEERS
 
     @property
     def expired_phones(self) -> PeerSet:

@@ -4,6 +4,7 @@ Any acceptor of the cell can lead. The role starts when a peer is addressed as t
 the first candidate at warm-up; replication/election.py decides who has it.
 """
 
+import itertools
 import math
 from collections.abc import Callable
 from functools import cached_property
@@ -141,7 +142,9 @@ class CellLeader:
         return Priority.POLLING if self._log.is_preparing else Priority.NONE
 
     def list_followers(self) -> PeerSet:
-        return self._presence.acceptors - self._detector.suspected
+        proposers = self._router.iterate_candidates(self._router.top_level, self._cell.index)
+        peers = self._presence.acceptors | PeerSet.from_indices(itertools.islice(proposers, 2))
+        return peers - self._detector.suspected
 
     def handle_rival_exit(self) -> None:
         self._reports.last_report = None

@@ -92,6 +92,7 @@ class Proposer:
         self.supervisor = Supervisor(
             environment, detector, disk, height_state, router, tally_timeout_seconds
         )
+        self._incumbents = environment.incumbents
         self._epoch = height_state.epoch
         self._history = history
         self._acceptor = acceptor
@@ -485,6 +486,7 @@ class Proposer:
             is_needed = isinstance(outcome, Abort) or (result and epoch.ledger.has_recovered_batch)
             sums = tuple(s for s in sums if is_needed and s.round_number == epoch.round_number)
         reachable |= collect_indices(member for member in joins if not member.is_intermittent)
+        demoted = self._incumbents.select_demoted(epoch.layout, epoch.height)
         decision = Decision(
             *epoch.position,
             outcome,
@@ -503,6 +505,7 @@ class Proposer:
             incarnations=self._prover.list_incarnations(leader, is_recovery=False)
             + self._prover.list_joining_incarnations(joins, nonces),
             needs_confirmations=result is not None and epoch.registry.has_intermittent_peers,
+            demoted=demoted & reachable,
             resets_codec=isinstance(outcome, Abort) and outcome.cause is AbortCause.LOST_LABELS,
             lost_rounds=self._list_lost_rounds(),
         )

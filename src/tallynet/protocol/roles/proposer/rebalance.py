@@ -38,7 +38,7 @@ def plan_rebalance(
         or 100 * len(uplinks) * age > MAX_CORRECTION_PERCENT * peer_count
         or (age * PEERS_PER_CORRECTION_DELAY >= peer_count and _has_lower_rate(epoch, uplinks))
         or not build_layout(
-            settings, placement, decision.reachable, decision.leaving
+            settings, placement, decision.reachable, decision.leaving, decision.demoted
         ).has_enough_replacements()
     ):
         encoded_uplinks = encode_uplinks(decode_uplinks(uplinks))
