@@ -268,8 +268,8 @@ SEEDED_BUGS = {
         [
             Patch(
                 Proposer.handle_freshness_request,
-                "self._take_role()",
-                "self._take_role(); height = self._epoch.height;"
+                "self._take_role(sender)",
+                "self._take_role(sender); height = self._epoch.height;"
                 " height > 1 and self._prover.requests.send_replies"
                 "(2**62, height, height, NO_PEERS)",
             )

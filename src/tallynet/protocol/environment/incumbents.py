@@ -4,8 +4,8 @@ import itertools
 from collections.abc import Iterable, Iterator
 
 from tallynet.consensus.messages import NO_BALLOT, Ballot
-from tallynet.protocol.placement.layout import HEIGHTS_PER_ROTATION, Cell, Layout
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.placement.layout import HEIGHTS_PER_ROTATION, Cell, Layout
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 
 
