@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallynet.consensus.messages import Accept
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.election import (
     LeaderNotice,
@@ -9,6 +10,7 @@ from tallynet.protocol.messages.election import (
     PreVoteReply,
     PreVoteRequest,
 )
+from tallynet.protocol.messages.relay import RelayReply, RelayRequest
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -148,3 +150,42 @@ def test_successor_keeps_its_role_in_later_rounds(role):
     for _ in range(2):
         run_round(simulation, range(PEER_COUNT))
         assert collect_leaders(simulation, role, range(PEER_COUNT)) == {successor}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_backup_of_a_partition_stops_leading_at_the_heal(seed):
+    simulation = start_network(PEER_COUNT, FIXED_RATES, seed)
+    simulation.cut_off_peers(list_candidates(simulation, "cell_leader")[PEER_COUNT // 2 :])
+    submit_votes(simulation, range(1, PEER_COUNT))  # the round stays open for peer 0
+    simulation.scheduler.advance_time(3 * FIXED_RATES.takeover_delay_seconds)
+    assert count_marks(simulation, [Mark.BACKUP_LEADS])
+
+    simulation.network.cuts.clear()
+    simulation.scheduler.advance_time(FIXED_RATES.max_retry_delay_seconds)
+
+    attempts = (process.peer._attempt for process in simulation.list_processes())
+    assert sum(attempt.cell_leader.is_leading for attempt in attempts) == 1
+
+
+def test_proposer_without_a_quorum_receives_an_accepted_proposal_once():
+    simulation = start_network(7, FIXED_RATES)
+    proposer, successor, *others = list_candidates(simulation, "proposer")
+    holder = next(peer for peer in others if peer != successor)
+    logs = []
+
+    def filter_frame(process, destination, frame):
+        for message in list(frame):
+            if type(message) is RelayRequest and process.index == proposer:
+                if type(message.request) is Accept and destination != holder:
+                    frame.remove(message)
+            elif type(message) is RelayReply and destination == successor:
+                logs.extend(message.reply.newer_logs)
+
+    simulation.hooks.on_send.insert(0, filter_frame)
+    submit_votes(simulation, range(7))
+    acceptor = simulation.nodes[holder].process.peer._attempt.fleet_acceptor
+    simulation.wait_until(lambda: acceptor.state.log.entries, TIMEOUT_SECONDS, "the proposal")
+    simulation.stop_peers(set(range(7)) - {successor, holder})
+    simulation.scheduler.advance_time(60)
+
+    assert len(logs) == 1

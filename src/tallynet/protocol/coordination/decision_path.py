@@ -5,6 +5,7 @@ tree, its delegate, and its cell's leader if it is a holder. See journal/decisio
 """
 
 import itertools
+import math
 
 from msgspec.structs import replace
 
@@ -55,6 +56,7 @@ class DecisionPath:
         self._holder = holder
         self._cell_leader = cell_leader
         self._decided: Decided | None = None
+        self._transfer_seconds = 0.0  # for how long the proposal has been seen incomplete
         self._silent_nodes = NO_PEERS
         self._ping_count = 0  # since the decision is overdue
 
@@ -97,9 +99,15 @@ class DecisionPath:
         if not self._relay.has_proposal():
             return False
         timeout = self._detector.hedge_timeout_seconds
-        if compute_chunk_wait(timeout, self._relay.tail_count):
-            return True  # it is too costly to repeat for less than a suspicion
-        remaining_seconds = timeout - self._relay.delivery_seconds
+        chunk_seconds = compute_chunk_wait(timeout, self._relay.tail_count)
+        if chunk_seconds and self._relay.get_transfer_deadline() > -math.inf:
+            self._transfer_seconds = self._relay.delivery_seconds
+            if not self._detector.has_outage:
+                return True  # an incomplete one is too costly to repeat for less than a suspicion
+        # Other peers may have slower links than this one.
+        transfer_seconds = 0 if self._detector.has_outage else 2 * self._transfer_seconds
+        seconds = timeout + chunk_seconds + transfer_seconds
+        remaining_seconds = seconds - self._relay.delivery_seconds
         if remaining_seconds > 0 and self._cell_leader.is_leading:
             self._clock.schedule_check(self._clock.now + max(remaining_seconds, timeout / 4))
         return remaining_seconds > 0

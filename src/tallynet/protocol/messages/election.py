@@ -18,7 +18,7 @@ class Priority(enum.IntEnum):
     CANDIDATE = 2  # another peer has asked it to lead
     LEADER = 3
     REQUIRED = 4  # it has requesters that no other leader serves
-    POLLING = 5  # its phase 1 is in progress
+    POLLING = 5  # its phase 1 is in progress, or it has just regained its quorum
     RESULT = 6  # it is `REQUIRED`, and has the round's result
     PROPOSING = 7  # it has a proposal or the result, and a phase is in progress
 

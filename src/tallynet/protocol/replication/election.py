@@ -86,6 +86,8 @@ class Election:
         self._forwarded: dict[int, PreVote] = {}  # by candidate
         self._highest_ballot = NO_BALLOT
         self._had_ballot = False
+        self._blocked_time = math.inf  # since when this peer finds no quorum
+        self._return_time = -math.inf  # when such a period last ended
         self._granted_peer: int | None = None
         self._redirected_peers: set[int] = set()
         self._refusal_time = math.inf  # when the present ballot first delayed a required rival
@@ -171,6 +173,7 @@ class Election:
 
     def handle_quorum(self, ballot: Ballot) -> None:
         """A quorum has promised this peer's `ballot`."""
+        self.handle_present_quorum()
         peers = self._electors  # a deposed one may have returned
         if self._is_elected and not self._is_first and ballot > self._incumbent:
             self._outbox.count_mark(Mark.LEADER_ELECTED)
@@ -184,6 +187,14 @@ class Election:
 
     def handle_missing_quorum(self) -> None:
         self._is_elected = False
+        self._blocked_time = min(self._blocked_time, self._clock.now)
+
+    def handle_present_quorum(self) -> None:
+        """End the duel that follows a partition, during which every backup has been asked."""
+        if self._clock.now >= self._blocked_time + self._timing.ping_interval_seconds:
+            self._requests.restart_delay()
+            self._return_time = self._clock.now
+        self._blocked_time = math.inf
 
     def resign_role(self) -> bool:
         """Ask the next candidate to lead. Repeat the call while it returns True."""
@@ -301,7 +312,9 @@ class Election:
         if request.incumbent < self._incumbent and self._incumbent.peer != request.candidate:
             return Priority.PROPOSING  # the candidate first learns the incumbent from the reply
         priority = self._get_role().get_priority()
-        if priority is Priority.NONE and self._has_grant and self._is_leading:
+        is_recovering = self._clock.now < self._return_time + self._timing.max_retry_delay_seconds
+        is_recovering &= self._blocked_time == math.inf and not self.is_backup
+        if priority is Priority.NONE and self._is_leading and (self._has_grant or is_recovering):
             priority = Priority.POLLING
         if priority is Priority.POLLING and request.priority is Priority.REQUIRED:
             self._refusal_time = min(self._refusal_time, self._clock.now)

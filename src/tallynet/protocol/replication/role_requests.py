@@ -31,6 +31,9 @@ class RoleRequests:
         if not self.is_first_reachable:
             self._detector.ping_predecessors(candidates)
 
+    def restart_delay(self) -> None:
+        self._duration = 0.0
+
     def should_lead(self, candidates: Iterable[int]) -> bool:
         """A peer leads if it is the first reachable candidate, or if others keep asking it.
 

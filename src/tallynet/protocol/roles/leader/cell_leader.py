@@ -246,6 +246,8 @@ class CellLeader:
         self._clock.schedule_tick()
         if self._log.is_blocked:
             self._election.handle_missing_quorum()
+        elif self._log.proposed is not None:
+            self._election.handle_present_quorum()
         was_leading, self.is_leading = self.is_leading, self._election.should_lead()
         if was_leading != self.is_leading and not self._is_first_candidate:
             if self.is_leading:

@@ -29,6 +29,7 @@ class ReportSender:
         """`acceptor_count` is that of the cell."""
         self._clock = environment.clock
         self._outbox = environment.outbox
+        self._detector = detector
         self._router = router
         self._has_proposal = has_proposal
         quorum = compute_share(acceptor_count, environment.identity.settings.quorum_percent)
@@ -46,7 +47,8 @@ class ReportSender:
             self._report_time = self._clock.now
         # The round waits for the proposer from the last vote until its proposal arrives.
         is_awaited = report.is_voting and not (report.waiting_cells or self._has_proposal())
-        wait_start = self._report_time if is_awaited else None
+        is_probed = is_awaited or (self._detector.has_outage and not self._has_proposal())
+        wait_start = self._report_time if is_probed else None
         blocked = self._list_blocked_proposers(report.unreachable)
         for rank in range(1 + min(len(blocked), MAX_BACKUP_PROPOSER_COUNT)):
             report = replace(report, skipped=PeerSet.from_indices(blocked[:rank]))

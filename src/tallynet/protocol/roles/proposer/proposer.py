@@ -11,7 +11,7 @@ from random import Random
 from msgspec.structs import replace
 
 from tallynet.consensus.leader import Leader
-from tallynet.consensus.messages import Ballot, Request
+from tallynet.consensus.messages import Ballot, Log, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import RecoveryRule, Responders, count_decision_quorum
 from tallynet.protocol.chain.history import History
@@ -125,6 +125,7 @@ class Proposer:
         self._ballot: Ballot | None = None  # while nothing is proposed in it, and none is higher
         self._poll: Leader | None = None  # until it has a quorum; it then replaces `_leader`
         self._poll_number = 0
+        self._reported_log = Log()  # the newest that a promise has carried
         self._leader: Leader | None = None  # it has completed phase 1
         self._ballots = Ballots(environment, random, self._timing.retry_delay_seconds)
         self._request_time = -math.inf  # of the last broadcast
@@ -328,7 +329,10 @@ class Proposer:
             self._ballot, self._leader = ballot, None
         self._ballots.delay_poll()
         rule = self._recovery.rule if self._recovery.is_active else self._epoch.layout.fleet_rule
-        self._poll = Leader(self._ballot, rule, state.log)
+        # Without a quorum, each poll would bring the labels of a proposal that this peer lacks.
+        is_newer = state.log.ballot < self._reported_log.ballot < self._ballot
+        is_known = is_newer and not self._recovery.is_active
+        self._poll = Leader(self._ballot, rule, self._reported_log if is_known else state.log)
         self._poll_number += 1
         prepare = replace(
             self._poll.prepare,
@@ -360,6 +364,8 @@ class Proposer:
             return
         if not all(len(log.entries) == 1 and log.entries[0] for log in message.reply.newer_logs):
             raise RemoteProtocolError("an accepted log of the fleet must have exactly one proposal")
+        logs = (self._reported_log, *message.reply.newer_logs)
+        self._reported_log = max(logs, key=lambda log: log.version)
         self._refuted |= self.supervisor.unreachable & message.reply.responders.members
         was_prepared = leader.is_prepared
         leader.handle_reply(message.reply)
