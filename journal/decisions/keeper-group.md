@@ -38,6 +38,9 @@ The curve is flat from there, so the code has 24 data fragments. These keeper co
   and a read needs one source. If the writer is gone, the keeper rebuilds the blob as before. The sums of an open round are not kept whole, since two of them can differ by one vote.
 - **A share is one file**, however many fragments it has. Otherwise 24 data fragments would have tripled the fsyncs of small networks.
 
+`keyboard` at 1,000 peers has 144 parts. It now sends about 13 KB for the stored tally (simulated: 10.6 of shares, 0.5 of receipts, and by calculation 2.5 to join the parts), where it sent 31 KB.
+That is 16% of the release's whole upload. On 300 real peers, the shares of `live_fleet` were 0.09 to 0.12 V of the mean peer's upload.
+
 ## One group whose size follows the loss
 
 | option | verdict |
@@ -71,3 +74,9 @@ The SUM stage is not regrouped: on a few servers, three quarters of a large tall
 
 A tally of 24,000 votes has about 215,000 entries and 200 KB in each of its 128 parts. A read of 250 rows decodes at most two of them, in 10 ms of CPU time each, and a rebuild from fragments adds 2 ms.
 The whole read was not timed on a fleet of that size.
+
+## Not done
+
+- If a part's writer is gone, a new keeper downloads 24 times what it stores. A fleet whose servers are all replaced within the retention pays that for old rounds.
+- A round with a checkpoint has 128 parts, however small its tally is. At 1,000 peers that is about twice the bytes of 24 parts (calculated).
+- Each part has one writer. Both MERGE executors have its tally, and could each send half of the shares.

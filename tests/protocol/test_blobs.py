@@ -9,6 +9,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.genesis import Settings
+from tallynet.protocol.messages.blobs import ShareChunk
 from tallynet.protocol.placement.keepers import (
     MAX_SMALL_GROUP_SIZE,
     Keepers,
@@ -29,6 +30,8 @@ from tallynet.protocol.records.blob import (
     split_share,
 )
 from tallynet.protocol.records.registry import build_registry
+from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.blobs.chunks import ShareBuffer, cut_chunk
 from tallynet.simulation.scenario import build_genesis, build_member
 
 
@@ -78,6 +81,29 @@ def test_corrupt_share_needs_two_spare_ones(position):
     for index in indices[8 * position : 8 * position + 8]:
         fragments[index] = bytes(len(fragments[index]))
     assert rebuild_blob(hash_blob(data), fragments) == data
+
+
+def test_chunks_are_joined_despite_repeats_gaps_and_changing_sizes():
+    share, buffer = random.Random(0).randbytes(100), ShareBuffer()
+    assert buffer.add_chunk(cut_chunk(bytes(50), b"\x30", 0, 40)) is None  # of another share
+    for offset, size, expected_offset in ((40, 9, 0), (0, 30, 30), (0, 20, 30), (20, 30, 50)):
+        assert buffer.add_chunk(cut_chunk(share, b"\x31", offset, size)) is None
+        assert buffer.offset == expected_offset
+    assert buffer.add_chunk(cut_chunk(share, b"\x31", 50, 1000)) == share
+
+
+@pytest.mark.parametrize(
+    "chunk",
+    [
+        ShareChunk(b"\x30\x30", 2, 0, b"ab"),
+        ShareChunk(b"\x00", 2, 0, b"ab"),
+        ShareChunk(b"\x30\xff", 2, 0, b"ab"),
+        ShareChunk(b"\x30", 2, 1, b"ab"),
+    ],
+)
+def test_invalid_chunk_is_refused(chunk):
+    with pytest.raises(RemoteProtocolError):
+        ShareBuffer().add_chunk(chunk)
 
 
 def test_fold_of_40_000_servers_has_a_bounded_fan_in():

@@ -10,6 +10,7 @@ from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.blobs import BlobRequest, StoreBlob
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.records.blob import hash_blob
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -98,6 +99,28 @@ def test_substitutes_store_the_shares_of_silent_keepers():
 
     simulation.stop_peers(list_keepers(simulation)[12:])
     assert fetch_blob(simulation, list_keepers(simulation)[0]) == DATA
+
+
+def test_share_starts_again_if_its_keeper_restarts_between_two_chunks():
+    simulation, offsets = start_network([build_member(i, 64) for i in range(3)], FIXED_RATES), []
+
+    def restart_keeper():
+        simulation.stop_peers([1])
+        simulation.start_peers([1])
+
+    def record_chunks(_, peer, frame):
+        for message in frame:
+            if peer == 1 and type(message) is StoreBlob and message.chunk:
+                offsets.append(message.chunk.offset)
+                if len(offsets) == 4:
+                    simulation.scheduler.call_later(0, restart_keeper)
+
+    simulation.hooks.on_send.append(record_chunks)
+    assert store_blob(simulation, 0)
+    simulation.scheduler.advance_time(10)
+    assert offsets[3] > 0 and offsets.count(0) == 2
+    simulation.stop_peers([0, 2])
+    assert fetch_blob(simulation, 1) == DATA
 
 
 def test_blob_on_a_minority_of_the_servers_is_not_stored():

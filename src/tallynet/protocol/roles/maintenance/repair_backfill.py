@@ -10,10 +10,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.request import Outcome, classify_failure
-from tallynet.protocol.roles.maintenance.repair_budget import (
-    MIN_LINK_BYTES_PER_SECOND,
-    RepairBudget,
-)
+from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
 
 MAX_SCANNED_ROUND_COUNT = 1_000  # in one event
 
@@ -104,7 +101,7 @@ class Backfill(ABC):
     def _continue_round(self, number: int, link_seconds: float) -> None:
         """A part of the round has arrived, and has used the link for at most `link_seconds`."""
         self._requested_round = None
-        self._budget.end_transfer(max_bytes=link_seconds * MIN_LINK_BYTES_PER_SECOND)
+        self._budget.end_transfer(link_seconds)
         if number not in self._lost or self._has_round(number):
             self._restart_round(number)
 
