@@ -38,3 +38,9 @@ A server's removal waits for the `Final` while unrecoverable votes fill more tha
 The voter kept its vote, but sent it again at the new height, up to three times in a test with 32 kbit/s. The attempt and the codec survive a checkpoint, so the delegate now takes an `Upload` of the ended height, and
 those that it had received for voters that the checkpoint does not list. The voter keeps its delegate if that is a holder of its new cell, and the connection is the same. If the delegate lacks the vote
 after all, the leader's request for the fragments brings it, as after a restart. A delegate that a rebalance has moved to another cell cannot disperse, and forwarding would need a new authorization; that upload starts again, as does one whose number of slices has changed.
+
+## Rounds that expire before their fold
+
+With rounds of 60 ms and two retained ones, the folds of expired rounds never finished. Their stores stayed until their leases ended, and their blob writes for five minutes:
+255 allocations a round on the proposer. Both now end with the round. The writer must also refuse a new write of such a round: dropping it in each check while a fold
+renewed it made rounds ten times slower. `test_rounds_leak_no_memory_and_no_file_descriptors` covers the leak.

@@ -69,7 +69,7 @@ class BlobWriter:
     def store_blob(self, round_number: int, data: bytes, is_manifest: bool) -> bool:
         """Return whether enough of this height's keepers have fsynced `data`. Repeat until then."""
         assert len(data) <= MAX_BLOB_BYTES
-        if self._history.find_final_sum(round_number) is not None:  # no decision needs it any more
+        if not self._is_round_needed(round_number):
             return False
         if (write := self._writes.get((round_number, data))) is None:
             request = PendingRequest(self._detector)
@@ -103,7 +103,7 @@ class BlobWriter:
             key: write
             for key, write in self._writes.items()
             if now < write.expiry + self._timing.repair_delay_seconds / 2
-            and self._history.find_final_sum(write.round_number) is None
+            and self._is_round_needed(write.round_number)
         }
         writes = [
             write
@@ -122,6 +122,11 @@ class BlobWriter:
                 write.round_number == awaited_round or self._gate.check_gate(phase)
             ):
                 free_bytes = self._advance_write(write, free_bytes)
+
+    def _is_round_needed(self, round_number: int) -> bool:
+        """Return whether a decision may still record a sum of the round."""
+        is_retained = round_number >= self._history.first_retained_round
+        return is_retained and self._history.find_final_sum(round_number) is None
 
     def _advance_write(self, write: _Write, free_bytes: int) -> int:
         """Send the chunks that fit into `free_bytes`, and return what is left of those."""

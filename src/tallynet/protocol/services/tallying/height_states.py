@@ -207,6 +207,9 @@ class HeightStates:
 
     def end_height(self, decision: Decision) -> None:
         """Keep what this peer has counted, which a sum or a fold needs next, and nothing else."""
+        for height, expired in list(self._stores.items()):  # their folds may never finish
+            if expired.epoch.round_number < self._history.first_retained_round:
+                self.unload_height(height)
         for state in self._height_states.values():
             for runner in state.runners.values():
                 runner.handle_new_height()
