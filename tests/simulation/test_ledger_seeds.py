@@ -7,7 +7,7 @@ from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.replication import ledger_checks
 from tallynet.protocol.roles.holder.inventory_reporter import InventoryReporter
-from tallynet.protocol.roles.proposer.proposer import Proposer
+from tallynet.protocol.roles.proposer.decision_builder import DecisionBuilder
 from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
 from tallynet.simulation.runner import run_seed
 from tallynet.simulation.scenario import FIRST_CHURN_SEED, build_member
@@ -120,7 +120,7 @@ def test_final_before_the_sum_of_its_recovered_votes_is_caught():
     """Too few seeds expose this mistake. The second patch removes the acceptors' guard."""
     finish_a_round_while_no_sum_can_be_stored()
     patches = [
-        Patch(Proposer._is_recovery_complete, "ledger.has_recovered_batch or", ""),
+        Patch(DecisionBuilder._is_recovery_complete, "ledger.has_recovered_batch or", ""),
         Patch(ledger_checks.check_ledger_changes, "ledger.has_recovered_batch:", "False:"),
     ]
     with apply_patches(patches), pytest.raises(ViolationError, match="no stored sum has the rec"):

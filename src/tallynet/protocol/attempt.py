@@ -362,7 +362,7 @@ class Attempt:
         return self._proposer.supervisor.admitted & self.epoch.registry.indices
 
     def explain_quorum(self) -> str:
-        return self._proposer.supervisor.explain_quorum(
+        return self._proposer.describer.explain_quorum(
             self._services.heartbeats.find_unreachable_peers
         )
 

@@ -8,8 +8,6 @@ Acceptors have already promised that one, so such a poll writes nothing, and del
 import math
 from random import Random
 
-from msgspec.structs import replace
-
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Ballot, Log, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -26,35 +24,29 @@ from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.relay import CHOSEN_POLL_NUMBER, RelayReply
 from tallynet.protocol.messages.reports import CellReport, RouteRefused
 from tallynet.protocol.records.decision import (
-    BOOTSTRAP_HEIGHT,
-    Abort,
-    AbortCause,
-    Checkpoint,
-    Decision,
-    Outcome,
+    Final,
     Proposal,
     decode_proposal,
     encode_proposal,
 )
-from tallynet.protocol.records.handover import NO_EVIDENCE, HandoverEvidence
-from tallynet.protocol.records.ledger import Ledger, record_sums
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
 from tallynet.protocol.replication.election import Election
-from tallynet.protocol.roles.proposer.abort_policy import AbortPolicy
-from tallynet.protocol.roles.proposer.checkpoint_policy import CheckpointPolicy
+from tallynet.protocol.roles.proposer.close_requester import CloseRequester
+from tallynet.protocol.roles.proposer.decision_builder import DecisionBuilder
 from tallynet.protocol.roles.proposer.fold_policy import FoldPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
-from tallynet.protocol.roles.proposer.inventory_scan import InventoryScan
+from tallynet.protocol.roles.proposer.progress_describer import ProgressDescriber
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.recovery import Recovery, RecoveryPlan
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
+from tallynet.protocol.roles.proposer.tally_demand import TallyDemand
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
-from tallynet.protocol.services.membership.removal_policy import FleetState, collect_indices
+from tallynet.protocol.services.membership.removal_policy import collect_indices
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.router import Router
@@ -92,9 +84,7 @@ class Proposer:
         self.supervisor = Supervisor(
             environment, detector, disk, height_state, router, tally_timeout_seconds
         )
-        self._incumbents = environment.incumbents
         self._epoch = height_state.epoch
-        self._history = history
         self._acceptor = acceptor
         self._relay = relay
         self._child_level = router.top_level - 1
@@ -102,26 +92,28 @@ class Proposer:
         self._returned = returned
         self._folds = folds
         self._fold_policy = FoldPolicy(history)
-        self._released = released
-        self._scan = InventoryScan()
-        self._start_time = self._clock.now
         self.election = election
         self._router = router
         self._prover = FreshnessProver(environment, self._epoch)
         self._recovery = Recovery(environment, self._epoch)
         self._polls = polls = StablePolls(self._clock)
-        self._aborts = AbortPolicy(environment, history, self.supervisor, self._prover, polls)
-        self._checkpoints = CheckpointPolicy(
+        self._builder = DecisionBuilder(
             environment,
-            self._epoch,
+            history,
             self.supervisor,
+            released,
             changes,
-            self._prover,
             returned,
             folds,
             self._fold_policy,
+            self._prover,
             polls,
         )
+        self.describer = ProgressDescriber(environment, self._epoch, router, self.supervisor)
+        self._close_requests = CloseRequester(
+            environment, detector, self._epoch.height, router, self.supervisor, self.describer
+        )
+        self._tally_demand = TallyDemand(environment, detector, height_state, self.supervisor)
         self._ballot: Ballot | None = None  # while nothing is proposed in it, and none is higher
         self._poll: Leader | None = None  # until it has a quorum; it then replaces `_leader`
         self._poll_number = 0
@@ -129,14 +121,11 @@ class Proposer:
         self._leader: Leader | None = None  # it has completed phase 1
         self._ballots = Ballots(environment, random, self._timing.retry_delay_seconds)
         self._request_time = -math.inf  # of the last broadcast
-        self._is_poll_complete = False
-        self._silent: PeerSet | None = None  # the acceptors that the last complete poll has missed
         self._is_blocked = False
         self._mass_count = compute_share(len(self._epoch.registry.acceptors), MASS_FAULT_PERCENT)
         self._shared_suspicions = NO_PEERS  # with any broadcast so far
         self._refuted = NO_PEERS  # those that have answered while the cells reported them as lost
         self._has_quorum = True  # according to the cells' reports, at the last check
-        self._evidence = NO_EVIDENCE  # of the last poll's responders
         self._accept_number = 0  # the poll number of the last Accept
         self._has_result = False  # whether a prepared ballot has had the tally to propose
 
@@ -150,15 +139,14 @@ class Proposer:
 
     @property
     def lacks_inventory(self) -> bool:
-        """Whether a released cell may have votes that no complete poll has shown."""
-        return self._silent is None or self._released.has_silent_cell(self._silent)
+        return self._builder.lacks_inventory
 
     def get_priority(self) -> Priority:
         if self._is_blocked or (self._poll or self._leader) is None:
             return Priority.NONE
         if self._leader.entries if self._leader else self._has_value():
             return Priority.PROPOSING
-        return Priority.NONE if self._is_poll_complete else Priority.POLLING
+        return Priority.NONE if self._builder.is_poll_complete else Priority.POLLING
 
     def list_followers(self) -> list[int]:
         return self._router.list_top_senders()
@@ -217,14 +205,17 @@ class Proposer:
             self._leader = self._poll = None  # requests are repeated to the peer that does lead
             return
         self.supervisor.check_timeouts()
+        if self.supervisor.is_voting:
+            self._close_requests.send_requests()
+            self._tally_demand.check_timeouts()
         if self._fold_policy.is_fold_due(self.supervisor.unreachable):
             self._folds.demand_open_sum()
         self._folds.check_timeouts()
         self._renew_ballot()
         leader = self._leader
         if leader is not None and not leader.entries:
-            if self._is_poll_complete and self._changes.removal_time <= self._request_time:
-                fleet = self._describe_fleet(leader, leader.promised.members)
+            if self._builder.is_poll_complete and self._changes.removal_time <= self._request_time:
+                fleet = self._builder.describe_fleet(leader, leader.promised.members)
                 self._changes.answer_removals(fleet, self._child_level)
             self._propose_decision(leader)
         if self._is_proposal_spreading():
@@ -263,11 +254,11 @@ class Proposer:
             return not self._is_blocked and new_count >= self._mass_count
         if self._leader is None:
             return True
-        if self.supervisor.delays_votes and self._is_poll_complete:
+        if self.supervisor.delays_votes and self._builder.is_poll_complete:
             return False  # the checkpoint needs a complete poll, and a silent peer delays one
         is_due = bool(self._prover.requests) or self._polls.is_running
-        is_due |= self._changes.removal_time > self._request_time or self._needs_inventory(
-            self._leader
+        is_due |= self._changes.removal_time > self._request_time or self._builder.needs_inventory(
+            self._leader, self._request_time
         )
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._clock.now - self._ballots.start_time
@@ -278,35 +269,8 @@ class Proposer:
         if poll_age >= self._timing.max_retry_delay_seconds:
             is_due |= bool(self._changes) or self.supervisor.needs_poll
         # A proof of freshness needs only a quorum, and silent peers delay the rest by seconds.
-        needs_all = self._aborts.needs_complete_poll or self._checkpoints.needs_complete_poll
-        needs_all |= bool(self._evidence.lacking_reference)
-        is_settled = self._is_poll_complete or not needs_all
+        is_settled = self._builder.is_poll_complete or not self._builder.needs_complete_poll
         return is_settled and not self._leader.entries and is_due
-
-    def _needs_inventory(self, leader: Leader) -> bool:
-        """A released cell's holder can return at any time, and a `Final` needs a new poll."""
-        if not self._epoch.ledger.released:
-            return False
-        now, timing = self._clock.now, self._timing
-        interval = max(
-            timing.max_retry_delay_seconds, timing.compute_ping_interval(now - self._start_time)
-        )
-        has_silent_server = bool(self._epoch.registry.servers - leader.promised.members)
-        is_old = has_silent_server and now >= self._request_time + interval
-        is_unfinished = not (self._scan.is_complete or self.supervisor.is_checkpointing)
-        return is_old or is_unfinished or self._scan.pass_time < self.supervisor.closing_time <= now
-
-    def _is_recovery_complete(self, ledger: Ledger) -> bool:
-        """Return whether no vote of a released cell is left to be recovered, or to be stored."""
-        if not ledger.released:
-            return True
-        is_polled = self._is_poll_complete and self._scan.is_complete
-        is_polled &= self._scan.pass_time >= self.supervisor.closing_time
-        return is_polled and not (ledger.has_recovered_batch or self._has_recoverable_votes())
-
-    def _has_recoverable_votes(self) -> bool:
-        voters = self._released.find_recoverable_voters(self._evidence.inventory)
-        return bool(voters - self.supervisor.admitted)
 
     def _has_value(self) -> bool:
         """Return whether phase 1 is all that this peer lacks for a proposal."""
@@ -334,13 +298,7 @@ class Proposer:
         is_known = is_newer and not self._recovery.is_active
         self._poll = Leader(self._ballot, rule, self._reported_log if is_known else state.log)
         self._poll_number += 1
-        prepare = replace(
-            self._poll.prepare,
-            confirmed=self._prover.handle_poll_start(),
-            inventory_start=self._scan.start_poll(self._clock.now),
-        )
-        self._is_poll_complete = False
-        self._broadcast_request(prepare, self._poll_number)
+        self._broadcast_request(self._builder.start_poll(self._poll.prepare), self._poll_number)
 
     def _broadcast_accept(self, leader: Leader, poll_number: int = 0) -> None:
         self._ballot = self._poll = None  # a ballot has one proposal
@@ -378,9 +336,7 @@ class Proposer:
             if not was_prepared:
                 self.election.handle_quorum(leader.ballot)
             self._leader, self._poll, self._is_blocked = leader, None, False
-            # A duplicate stays one, also while its reporter has not answered the newest poll.
-            duplicates = HandoverEvidence(duplicate_indices=self._evidence.duplicate_indices)
-            self._evidence = message.evidence | duplicates
+            self._builder.set_evidence(message.evidence)
         if leader.commit_length and self._can_announce(leader.entries[0], message):
             self._announce_decision(leader.entries[0])
         elif leader.commit_length and self._accept_number != CHOSEN_POLL_NUMBER:
@@ -395,8 +351,8 @@ class Proposer:
             self._is_blocked = True
             self.election.handle_missing_quorum()
             self._polls.reset_timeout()
-            self.supervisor.record_poll(has_quorum=False)
-            self.supervisor.describe_responders(
+            self._record_poll(has_quorum=False)
+            self.describer.describe_responders(
                 leader.promised - message.unreachable, leader.has_conflict
             )
             self._ballots.delay_ballot()
@@ -434,14 +390,8 @@ class Proposer:
         self._broadcast_accept(leader)
 
     def _handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
-        self.supervisor.record_poll(has_quorum=True)
-        self._is_poll_complete = is_complete
-        if is_complete:
-            self._silent = self._epoch.registry.acceptors - responders.members
-            self.supervisor.losses.record_complete_poll(responders.members)
-            self._scan.handle_complete_poll(self._evidence.window, self._has_recoverable_votes())
-        self._returned.handle_poll_quorum(responders, self._evidence.degraded, is_complete)
-        self._prover.handle_poll_quorum(responders, is_complete, self._evidence.has_confirmations)
+        self._record_poll(has_quorum=True)
+        self._builder.handle_poll_quorum(responders, is_complete)
         self._clock.schedule_check(self._clock.now)
 
     def _is_accept_in_progress(self, reply: RelayReply) -> bool:
@@ -453,108 +403,22 @@ class Proposer:
         self._leader = self._poll = None
         self._clock.schedule_tick()
 
+    def _record_poll(self, has_quorum: bool) -> None:
+        self.describer.clear_quorum_reason()
+        self._tally_demand.record_poll(has_quorum)
+
     def _propose_decision(self, leader: Leader) -> None:
-        epoch, labels = self._epoch, b""
-        outcome: Outcome | None = None
-        reachable = leader.promised.members
-        ledger = record_sums(epoch.ledger, sums := self._folds.list_sums(self._prover.restarted))
-        result = self.supervisor.build_final() if self._is_recovery_complete(ledger) else None
-        if result is not None:
+        if (proposal := self._builder.build_proposal(leader)) is None:
+            return
+        if isinstance(proposal.decision.outcome, Final):
             had_result, self._has_result = self._has_result, True
             if not had_result and leader.ballot < self._acceptor.state.promised:
                 # The ballot of the warm-up is superseded. Its Accept would be refused, and the
                 # backoff after that could outlast the competitor's abort timeout.
                 self._abandon_ballot()
                 return
-            outcome, labels = result
-            # The cells' reports are newer than phase 1. But a quorum will accept this decision, so
-            # reports that leave less are wrong, and would give the next layout too few holders.
-            if self.supervisor.is_quorum_reachable:
-                reachable = self.supervisor.reachable
-        elif self._is_poll_complete and epoch.height == BOOTSTRAP_HEIGHT:
-            outcome = self._aborts.build_bootstrap(reachable)
-        elif self._is_poll_complete:
-            outcome = self._select_outcome(self._describe_fleet(leader, reachable), ledger)
-        if outcome is None:
-            return
-        reachable |= PeerSet.from_indices([self._index])  # it accepts connections
-        fleet = self._describe_fleet(leader, reachable)._replace(is_final=result is not None)
-        joins, nonces, plan = self._changes.select_changes(fleet)
-        if isinstance(outcome, Abort) and not (joins or plan.applied or plan.leaving):
-            leaders, admitted = self.supervisor.blocked_leaders, self.supervisor.admitted
-            reachable = leaders.select_connected_peers(reachable, admitted)
-        keeps_layout = isinstance(outcome, Checkpoint) and self._checkpoints.keeps_layout
-        if keeps_layout and not (joins or plan.applied or plan.leaving):
-            reachable = self._restrict_to_layout(reachable)
-        # A server that leaves with this decision may be one of the keepers. The outcome may rely
-        # on the open round's sum, which a majority of the servers has.
-        if collect_indices(plan.applied) & epoch.registry.servers:
-            is_needed = isinstance(outcome, Abort) or (result and epoch.ledger.has_recovered_batch)
-            sums = tuple(s for s in sums if is_needed and s.round_number == epoch.round_number)
-        reachable |= collect_indices(member for member in joins if not member.is_intermittent)
-        demoted = self._incumbents.select_demoted(epoch.layout, epoch.height)
-        decision = Decision(
-            *epoch.position,
-            outcome,
-            reachable,
-            joins,
-            plan.applied,
-            proposed_unix_ms=round(1000 * self._clock.read_unix_time()),
-            quorum_age_ms=round(1000 * self.supervisor.quorum_age_seconds),
-            is_rebalance_requested=isinstance(outcome, Checkpoint) and not keeps_layout,
-            leaving=plan.leaving,
-            stored=sums,
-            accepted_removals=plan.accepted,
-            join_nonces=nonces,
-            key_orders=self._changes.key_orders,
-            phones=self._changes.select_phone_changes(outcome, plan, fleet),
-            incarnations=self._prover.list_incarnations(leader, is_recovery=False)
-            + self._prover.list_joining_incarnations(joins, nonces),
-            needs_confirmations=result is not None and epoch.registry.has_intermittent_peers,
-            demoted=demoted & reachable,
-            resets_codec=isinstance(outcome, Abort) and outcome.cause is AbortCause.LOST_LABELS,
-            lost_rounds=self._list_lost_rounds(),
-        )
-        # A round waits for an abort, and for the next one if peers fail during its transfer. So
-        # corrections enlarge it only if the tally was too slow, which wrong rates can cause.
-        is_urgent = isinstance(outcome, Abort) and outcome.cause is not AbortCause.TALLY_TIMEOUT
-        uplinks = {} if is_urgent else self.supervisor.uplinks
-        decision = plan_rebalance(self._settings, epoch, decision, uplinks)
-        leader.append_entry(encode_proposal(Proposal(decision, labels)))
+        leader.append_entry(encode_proposal(proposal))
         self._broadcast_accept(leader)
-
-    def _list_lost_rounds(self) -> tuple[int, ...]:
-        history, heights = self._history, self.supervisor.losses.list_lost_heights()
-        rounds = history.list_unstored_rounds() if heights else []
-        return tuple(n for n in rounds if heights.intersection(history.list_heights(n)))
-
-    def _select_outcome(self, fleet: FleetState, ledger: Ledger) -> Abort | Checkpoint | None:
-        if self._aborts.is_confirmed:
-            return self._aborts.build_abort(ledger, fleet.reachable)
-        servers = self._returned.peers | (self._prover.wiped & self._epoch.registry.servers)
-        if (checkpoint := self.supervisor.build_checkpoint(servers)) is not None:
-            recovered = self._released.build_batches(
-                fleet.evidence.inventory, checkpoint.batch.voters
-            )
-            return replace(checkpoint, recovered=recovered)
-        if (abort := self._aborts.find_abort(fleet)) is not None:
-            self._aborts.confirm_abort(abort, fleet)
-        else:
-            self._checkpoints.check_causes(fleet, self._has_recoverable_votes())
-        return None
-
-    def _restrict_to_layout(self, responders: PeerSet) -> PeerSet:
-        """Return the layout's peers among `responders`, unless those cannot run a height."""
-        registry = self._epoch.registry
-        peers = responders & (self._epoch.layout.reachable - self.supervisor.unreachable)
-        has_quorum = len(peers) >= registry.compute_decision_quorum(self._settings)
-        return peers if has_quorum and peers & registry.servers else responders
-
-    def _describe_fleet(self, leader: Leader, reachable: PeerSet) -> FleetState:
-        has_enough_votes, evidence = self.supervisor.has_enough_votes, self._evidence
-        if self._scan.is_partial:  # a leaving server may have a released vote of another window
-            evidence = replace(evidence, taking_over=leader.promised.members)
-        return FleetState(reachable, leader.promised, evidence, has_enough_votes=has_enough_votes)
 
     def _announce_decision(self, entry: bytes) -> None:
         self._leader = None

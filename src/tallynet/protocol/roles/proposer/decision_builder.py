@@ -1,0 +1,228 @@
+"""Chooses the outcome of a height from the last poll, and builds the decision around it."""
+
+from msgspec.structs import replace
+
+from tallynet.consensus.leader import Leader
+from tallynet.consensus.messages import Prepare
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.quorum import Responders
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.released_votes import ReleasedVotes
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.records.decision import (
+    BOOTSTRAP_HEIGHT,
+    Abort,
+    AbortCause,
+    Checkpoint,
+    Decision,
+    Outcome,
+    Proposal,
+)
+from tallynet.protocol.records.handover import NO_EVIDENCE, HandoverEvidence
+from tallynet.protocol.records.ledger import Ledger, record_sums
+from tallynet.protocol.roles.proposer.abort_policy import AbortPolicy
+from tallynet.protocol.roles.proposer.checkpoint_policy import CheckpointPolicy
+from tallynet.protocol.roles.proposer.fold_policy import FoldPolicy
+from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
+from tallynet.protocol.roles.proposer.inventory_scan import InventoryScan
+from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
+from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
+from tallynet.protocol.roles.proposer.stable_polls import StablePolls
+from tallynet.protocol.roles.proposer.supervisor import Supervisor
+from tallynet.protocol.services.membership.pending_changes import PendingChanges
+from tallynet.protocol.services.membership.removal_policy import FleetState, collect_indices
+from tallynet.protocol.services.tallying.fold_driver import FoldDriver
+
+
+class DecisionBuilder:
+    def __init__(
+        self,
+        environment: Environment,
+        history: History,
+        supervisor: Supervisor,
+        released: ReleasedVotes,
+        changes: PendingChanges,
+        returned: ReturnedServers,
+        folds: FoldDriver,
+        fold_policy: FoldPolicy,
+        prover: FreshnessProver,
+        polls: StablePolls,
+    ) -> None:
+        self._clock = environment.clock
+        self._index = environment.identity.index
+        self._settings = environment.identity.settings
+        self._timing = environment.identity.timing
+        self._incumbents = environment.incumbents
+        self._history = history
+        self._epoch = epoch = history.epoch
+        self._supervisor = supervisor
+        self._released = released
+        self._changes = changes
+        self._returned = returned
+        self._folds = folds
+        self._prover = prover
+        self._aborts = AbortPolicy(environment, history, supervisor, prover, polls)
+        self._checkpoints = CheckpointPolicy(
+            environment, epoch, supervisor, changes, prover, returned, folds, fold_policy, polls
+        )
+        self._scan = InventoryScan()
+        self._start_time = self._clock.now
+        self.is_poll_complete = False
+        self._silent: PeerSet | None = None  # the acceptors that the last complete poll has missed
+        self._evidence = NO_EVIDENCE  # of the last poll's responders
+
+    @property
+    def needs_complete_poll(self) -> bool:
+        needs_all = self._aborts.needs_complete_poll or self._checkpoints.needs_complete_poll
+        return needs_all or bool(self._evidence.lacking_reference)
+
+    def start_poll(self, prepare: Prepare) -> Prepare:
+        """Return `prepare` with the questions of this poll."""
+        self.is_poll_complete = False
+        return replace(
+            prepare,
+            confirmed=self._prover.handle_poll_start(),
+            inventory_start=self._scan.start_poll(self._clock.now),
+        )
+
+    def set_evidence(self, evidence: HandoverEvidence) -> None:
+        """A duplicate stays one, also while its reporter has not answered the newest poll."""
+        duplicates = HandoverEvidence(duplicate_indices=self._evidence.duplicate_indices)
+        self._evidence = evidence | duplicates
+
+    def handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
+        self.is_poll_complete = is_complete
+        if is_complete:
+            self._silent = self._epoch.registry.acceptors - responders.members
+            self._supervisor.losses.record_complete_poll(responders.members)
+            self._scan.handle_complete_poll(self._evidence.window, self._has_recoverable_votes())
+        self._returned.handle_poll_quorum(responders, self._evidence.degraded, is_complete)
+        self._prover.handle_poll_quorum(responders, is_complete, self._evidence.has_confirmations)
+
+    @property
+    def lacks_inventory(self) -> bool:
+        """Whether a released cell may have votes that no complete poll has shown."""
+        return self._silent is None or self._released.has_silent_cell(self._silent)
+
+    def needs_inventory(self, leader: Leader, request_time: float) -> bool:
+        """A released cell's holder can return at any time, and a `Final` needs a new poll."""
+        if not self._epoch.ledger.released:
+            return False
+        now, timing = self._clock.now, self._timing
+        interval = max(
+            timing.max_retry_delay_seconds, timing.compute_ping_interval(now - self._start_time)
+        )
+        has_silent_server = bool(self._epoch.registry.servers - leader.promised.members)
+        is_old = has_silent_server and now >= request_time + interval
+        is_unfinished = not (self._scan.is_complete or self._supervisor.is_checkpointing)
+        return (
+            is_old or is_unfinished or self._scan.pass_time < self._supervisor.closing_time <= now
+        )
+
+    def build_proposal(self, leader: Leader) -> Proposal | None:
+        """`leader` has completed phase 1, and found no proposal."""
+        epoch, labels = self._epoch, b""
+        outcome: Outcome | None = None
+        reachable = leader.promised.members
+        ledger = record_sums(epoch.ledger, sums := self._folds.list_sums(self._prover.restarted))
+        result = self._supervisor.build_final() if self._is_recovery_complete(ledger) else None
+        if result is not None:
+            outcome, labels = result
+            # The cells' reports are newer than phase 1. But a quorum will accept this decision, so
+            # reports that leave less are wrong, and would give the next layout too few holders.
+            if self._supervisor.is_quorum_reachable:
+                reachable = self._supervisor.reachable
+        elif self.is_poll_complete and epoch.height == BOOTSTRAP_HEIGHT:
+            outcome = self._aborts.build_bootstrap(reachable)
+        elif self.is_poll_complete:
+            outcome = self._select_outcome(self.describe_fleet(leader, reachable), ledger)
+        if outcome is None:
+            return None
+        reachable |= PeerSet.from_indices([self._index])  # it accepts connections
+        fleet = self.describe_fleet(leader, reachable)._replace(is_final=result is not None)
+        joins, nonces, plan = self._changes.select_changes(fleet)
+        if isinstance(outcome, Abort) and not (joins or plan.applied or plan.leaving):
+            leaders, admitted = self._supervisor.blocked_leaders, self._supervisor.admitted
+            reachable = leaders.select_connected_peers(reachable, admitted)
+        keeps_layout = isinstance(outcome, Checkpoint) and self._checkpoints.keeps_layout
+        if keeps_layout and not (joins or plan.applied or plan.leaving):
+            reachable = self._restrict_to_layout(reachable)
+        # A server that leaves with this decision may be one of the keepers. The outcome may rely
+        # on the open round's sum, which a majority of the servers has.
+        if collect_indices(plan.applied) & epoch.registry.servers:
+            is_needed = isinstance(outcome, Abort) or (result and epoch.ledger.has_recovered_batch)
+            sums = tuple(s for s in sums if is_needed and s.round_number == epoch.round_number)
+        reachable |= collect_indices(member for member in joins if not member.is_intermittent)
+        demoted = self._incumbents.select_demoted(epoch.layout, epoch.height)
+        decision = Decision(
+            *epoch.position,
+            outcome,
+            reachable,
+            joins,
+            plan.applied,
+            proposed_unix_ms=round(1000 * self._clock.read_unix_time()),
+            quorum_age_ms=round(1000 * self._supervisor.quorum_age_seconds),
+            is_rebalance_requested=isinstance(outcome, Checkpoint) and not keeps_layout,
+            leaving=plan.leaving,
+            stored=sums,
+            accepted_removals=plan.accepted,
+            join_nonces=nonces,
+            key_orders=self._changes.key_orders,
+            phones=self._changes.select_phone_changes(outcome, plan, fleet),
+            incarnations=self._prover.list_incarnations(leader, is_recovery=False)
+            + self._prover.list_joining_incarnations(joins, nonces),
+            needs_confirmations=result is not None and epoch.registry.has_intermittent_peers,
+            demoted=demoted & reachable,
+            resets_codec=isinstance(outcome, Abort) and outcome.cause is AbortCause.LOST_LABELS,
+            lost_rounds=self._list_lost_rounds(),
+        )
+        # A round waits for an abort, and for the next one if peers fail during its transfer. So
+        # corrections enlarge it only if the tally was too slow, which wrong rates can cause.
+        is_urgent = isinstance(outcome, Abort) and outcome.cause is not AbortCause.TALLY_TIMEOUT
+        uplinks = {} if is_urgent else self._supervisor.uplinks
+        return Proposal(plan_rebalance(self._settings, epoch, decision, uplinks), labels)
+
+    def _is_recovery_complete(self, ledger: Ledger) -> bool:
+        """Return whether no vote of a released cell is left to be recovered, or to be stored."""
+        if not ledger.released:
+            return True
+        is_polled = self.is_poll_complete and self._scan.is_complete
+        is_polled &= self._scan.pass_time >= self._supervisor.closing_time
+        return is_polled and not (ledger.has_recovered_batch or self._has_recoverable_votes())
+
+    def _has_recoverable_votes(self) -> bool:
+        voters = self._released.find_recoverable_voters(self._evidence.inventory)
+        return bool(voters - self._supervisor.admitted)
+
+    def _list_lost_rounds(self) -> tuple[int, ...]:
+        history, heights = self._history, self._supervisor.losses.list_lost_heights()
+        rounds = history.list_unstored_rounds() if heights else []
+        return tuple(n for n in rounds if heights.intersection(history.list_heights(n)))
+
+    def _select_outcome(self, fleet: FleetState, ledger: Ledger) -> Abort | Checkpoint | None:
+        if self._aborts.is_confirmed:
+            return self._aborts.build_abort(ledger, fleet.reachable)
+        servers = self._returned.peers | (self._prover.wiped & self._epoch.registry.servers)
+        if (checkpoint := self._supervisor.build_checkpoint(servers)) is not None:
+            recovered = self._released.build_batches(
+                fleet.evidence.inventory, checkpoint.batch.voters
+            )
+            return replace(checkpoint, recovered=recovered)
+        if (abort := self._aborts.find_abort(fleet)) is not None:
+            self._aborts.confirm_abort(abort, fleet)
+        else:
+            self._checkpoints.check_causes(fleet, self._has_recoverable_votes())
+        return None
+
+    def _restrict_to_layout(self, responders: PeerSet) -> PeerSet:
+        """Return the layout's peers among `responders`, unless those cannot run a height."""
+        registry = self._epoch.registry
+        peers = responders & (self._epoch.layout.reachable - self._supervisor.unreachable)
+        has_quorum = len(peers) >= registry.compute_decision_quorum(self._settings)
+        return peers if has_quorum and peers & registry.servers else responders
+
+    def describe_fleet(self, leader: Leader, reachable: PeerSet) -> FleetState:
+        has_enough_votes, evidence = self._supervisor.has_enough_votes, self._evidence
+        if self._scan.is_partial:  # a leaving server may have a released vote of another window
+            evidence = replace(evidence, taking_over=leader.promised.members)
+        return FleetState(reachable, leader.promised, evidence, has_enough_votes=has_enough_votes)
