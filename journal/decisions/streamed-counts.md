@@ -10,8 +10,8 @@ A first design streamed those votes ahead, from the slice's holder and from its 
 executor. A trace of it on 1,000 real processes showed what was left:
 
 - The counts left only when `CellClosed` arrived, two hops and an fsync after the closing entry.
-- `live_fleet` silences 14 peers just before the tally, and about 50 of the 1,000 run a MERGE task. So
-  half of the rounds lose one (calculated), and its substitute began with nothing. One such round spent 4 s
+- `live_fleet` silences 14 peers just before the tally, and 26 of the 1,000 run a MERGE task. So
+  a third of the rounds lose one (calculated), and its substitute began with nothing. One such round spent 4 s
   on restores and on whole counts of 61 KB, one after the other.
 - A new standby fetched the slices of all earlier votes, and a sender repeated its whole count for each
   new consumer: up to 10.7 V from one peer.
@@ -66,9 +66,28 @@ With mobile links a commit takes 0.11 s and not 0.05, and the first part gains t
 
 The second executor is the expensive part, and decides the worst round. Time ranks above bytes.
 
+On real processes, `live_fleet` with 400 peers in three cells of 40 holders, on a busy machine: the proposal followed the last report after
+0.03, 0.06, 0.02, 0.05 and 0.07 s in the five rounds of one run. Its slices are 2.7 times those of 1,000 peers. The increments were 0.20 V a peer,
+against 0.13 V in the first design, which also needed restores and a standby's copy of every slice.
+
+## CPU time
+
+The tally of a `keyboard` round at 1,000 peers has 400 counts, each of 125 slices and split in three, and 150 merges. CPU time on a shared machine:
+
+| step | ms each | s in all |
+| --- | --- | --- |
+| count 125 slices | 2.8 | 1.1 |
+| encode its three parts | 1.4 | 0.6 |
+| decode them | 1.2 | 0.5 |
+| merge eight parts; labels and digest | 0.5 | 0.1 |
+
+That is 2.3 s, or 0.07 s on 32 cores, where [decoding the votes alone](incremental-counting.md#roofline) takes 0.55 to 0.77 s. No holder spends over 5 ms.
+A trace of 400 real peers had 12 s of CPU time before the proposal, a third of it for receiving fragments. So the counting was left as it is.
+A last increment of 16 votes takes 1 ms to count and encode.
+
 ## Two failures at once
 
-I calculated that both holders of a slice, or both executors, are lost in about one round of twenty. Of the first twelve simulated rounds
+I calculated that both holders of a slice, or both executors, are lost in about one round of thirty. Of the first twelve simulated rounds
 with 620 peers and 3% late dropouts, two had that, and their tallies took 1.9 and 2.2 s. The requests had three serial waits:
 
 | wait | fix |
@@ -105,6 +124,7 @@ anything, which it skips if any peer is known to be lost, and one for each silen
 - Random seeds have too few votes in a cell to stream: 7 increments in 200 seeds. With the minimum of four
   votes patched to one, 87 seeds of several cells sent 6,800 increments, missed a base 595 times and ended a
   speculation 17 times. One seed failed, on a stored sum after partial links; it was not traced.
+  After the fixes for two failures, 116 such seeds passed.
 
 ## What remains
 
