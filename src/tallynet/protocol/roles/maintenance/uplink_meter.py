@@ -21,7 +21,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.links import Ping, PingPayload
 from tallynet.protocol.placement.layout import rotate_items
-from tallynet.protocol.placement.placement import MAX_KBPS
+from tallynet.protocol.placement.placement import MAX_KBPS, has_low_bandwidth
 
 PADDING_BYTES = 8_000  # fits TCP's initial congestion window, so slow start does not limit it
 # The target is the first of this many holders to reply: a slow or busy one would distort samples.
@@ -166,7 +166,12 @@ class UplinkMeter:
         peers = [p for p in holders if p != self._index and p not in self._detector.suspected]
         # Every voter is connected to these, so they would answer first, and get every sample.
         leaders = cell.list_connected_leaders(self._history.height)
-        peers = [peer for peer in peers if peer not in leaders] or peers
+        others = [peer for peer in peers if peer not in leaders]
+        # Among few servers only thin ones may remain, whose downlinks the samples would fill.
+        members = self._history.epoch.registry.members
+        if all(has_low_bandwidth(members[peer]) for peer in others):
+            others = [peer for peer in peers if not has_low_bandwidth(members[peer])] or others
+        peers = others or peers
         for peer in peers[:CANDIDATE_COUNT]:
             self._send_request(peer, PingPayload(request_id, b""))
         return _Measurement(request_id)
