@@ -49,9 +49,18 @@ silence, and changed nothing: admitted voters are silent for far longer. A suspi
 | `slow_last_voter`, 3% silent, 5 | 15.9, 4.5, 2.0, 1.4 | 22.9, 10.0, 6.2, 5.6 | 35 |
 | `slow_last_voter`, 3% silent, 6 | not traced | 12.5, 8.6, 11.1 | 81 |
 
-The labels reached the proposer no later than the last report in every traced round. The rest is the servers' links: with seed 6, two of the four
-have 256 kbit/s, and each fragment is a large part of a vote. The 15.9 s were one fragment in the queue of such a delegate. The voters' measurements of their uplinks
-add to that: one thin server received 2.1 MB of their padding between two decisions. The goals of 6 and 15 s are missed in round 1, and on such fleets.
+In those rounds the labels reached the proposer no later than the last report. The rest is the servers' links: with seed 6, two of the four
+have 256 kbit/s, and each fragment is a large part of a vote. The 15.9 s were one fragment in the queue of such a delegate. The goals of 6 and 15 s are
+missed in round 1, and on such fleets.
+
+The voters' measurements of their uplinks added to that. Three of the four servers are connected leaders, which a measurement avoids, so every sample went to
+the fourth. It was thin, so they did not converge and were repeated: it received 2.1 MB of padding between two decisions. If only thin servers remain,
+a faster leader is now the target, and the same interval had 0.09 MB. With that and later work on other stages, seed 6 took 43.7, 5.8 and 6.4 s in
+`vanishing_voters`, and 11.2, 6.8 and 6.2 s in `slow_last_voter`; round 1 took 28 and 85 s.
+
+**The 43.7 s are not fixed.** The cell's leader had 256 kbit/s, and had also proposed round 1. Its announced overload, 26 s, decays by a quarter of a second
+each second, and is added to every suspicion and lease. So it still awaited four vanished voters when they returned, 12 s after the last submit. Three of their uploads
+were then requested again only after 20 s. An overload that ended before a voter fell silent need not extend its lease, but its suspicion would have to follow the same rule.
 
 ## Two undisturbed votes that were left out
 

@@ -132,4 +132,5 @@ anything, which it skips if any peer is known to be lost, and one for each silen
   peers that all accept connections, a quarter of the slices has such a holder. The commit hides half of that time.
   A MERGE executor that is lost in a burst still costs a hedge timeout.
 - Above nine cells nothing is streamed: each holder would watch over six executors.
-- After a checkpoint, the SUM tasks have one executor each.
+- After a checkpoint, the SUM tasks have one executor each. With one cell nothing is streamed to them: on servers of
+  0.25 to 1 Mbit/s, the whole count then took 3.1 s after the commit (real, one round).
