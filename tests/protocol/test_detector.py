@@ -253,3 +253,23 @@ def test_notice_of_an_outage_dies_out_although_each_peer_passes_it_on_at_once():
         ((_, ping),) = parts.take_messages()
         seconds = ping.outage_seconds
     assert seconds == 0
+
+
+def test_peer_whose_own_link_has_just_failed_finds_no_outage(parts):
+    """Its wait for one silent server began before the failure, while the others still answered."""
+    run_pings(parts, 2.25, dict.fromkeys(range(2, 41), 0.1))
+    for peer in range(2, 21):
+        parts.begin_check(parts.clock.now + 0.05)
+        parts.detector.record_message(peer)
+    run_pings(parts, 2.5, {})
+
+    assert not parts.outbox.marks[Mark.OUTAGE_FOUND]
+
+
+def test_peer_whose_own_link_has_just_returned_finds_no_outage(parts):
+    parts.detector.send_ping(1)
+    parts.begin_check(parts.clock.now + 10)
+    parts.detector.handle_message(1, Pong(1))
+    run_pings(parts, SUSPICION_SECONDS - TICK_SECONDS, dict.fromkeys(range(13, 41), 0.1))
+
+    assert not parts.outbox.marks[Mark.OUTAGE_FOUND]

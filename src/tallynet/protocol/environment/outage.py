@@ -34,6 +34,8 @@ class Outage:
         self.absent = NO_PEERS  # by the last decision
         self._decision_time: float | None = None  # None unless `absent` amounts to an outage
         self._slowest_seconds, self._slowest_time = 0.0, -math.inf
+        self.first_ping_time = math.inf  # since the last message from any peer
+        self._return_time = -math.inf  # when this peer's own link last came back
 
     @property
     def is_active(self) -> bool:
@@ -69,6 +71,14 @@ class Outage:
         self.absent = absent
         self._decision_time = self._clock.now if _is_outage(len(absent), acceptor_count) else None
 
+    def record_ping(self) -> None:
+        self.first_ping_time = min(self.first_ping_time, self._clock.now)
+
+    def record_message(self) -> None:
+        if self._clock.now > self.first_ping_time + self._timing.ping_interval_seconds:
+            self._return_time = self._clock.now
+        self.first_ping_time = math.inf
+
     def record_answer(self, seconds: float) -> None:
         if SLOWEST_ANSWER_MULTIPLE * seconds >= self.timeout_seconds:
             self._slowest_seconds, self._slowest_time = seconds, self._clock.now
@@ -76,7 +86,9 @@ class Outage:
     def check_counts(self, silent_count: int, answered_count: int, watched_count: int) -> bool:
         """Start an outage if the counts of the watched servers show one, and return whether."""
         return (
-            _is_outage(silent_count, watched_count)
+            # After an outage of its own, this peer's connections recover one by one.
+            self._clock.now > self._return_time + self._timing.demand_lease_seconds
+            and _is_outage(silent_count, watched_count)
             and answered_count >= MIN_ANSWERED_SHARE * watched_count
             and self.start_outage(self._timing.demand_lease_seconds)
         )

@@ -13,6 +13,7 @@ is suspected and owes the answer to a path check (path_checks.py). Its messages 
 """
 
 import math
+import statistics
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -239,6 +240,8 @@ class PeerMonitor:
     def send_ping(self, peer: int, padding: bytes = b"") -> None:
         self.start_round_trip(peer)
         self.delays.record_ping()
+        if peer not in self.suspected:
+            self._outage.record_ping()
         outage_seconds = self._outage.remaining_seconds
         ping = Ping(self._get_height(), peer in self.suspected, None, padding, outage_seconds)
         self._outbox.send_message(peer, ping)
@@ -276,6 +279,8 @@ class PeerMonitor:
     def handle_message(self, sender: int, message: Message) -> None:
         """Call it for each message, before the message's handler."""
         health = self._table.ensure_record(sender)
+        if self._outage.first_ping_time < math.inf:
+            self._outage.record_message()
         self._lagging.record_message(health, message, self._has_labels)
         if type(message) is Pong:
             if message.request_id == PROBE_REQUEST_ID:
@@ -366,7 +371,8 @@ class PeerMonitor:
         watched = [peer for peer in self._watches if peer not in known and self._is_prompt(peer)]
         deadlines = {p: self._compute_outage_deadline(p, self._watches[p]) for p in watched}
         if silent := [peer for peer in watched if self._clock.now >= deadlines[peer]]:
-            ping_time = min(self._watches[peer].first_ping_time for peer in silent)
+            # Earlier messages do not show that this peer's own link still works.
+            ping_time = statistics.median(self._watches[peer].first_ping_time for peer in silent)
             answered_count = sum(self.was_heard_since(peer, ping_time) for peer in watched)
             if self._outage.check_counts(len(silent), answered_count, len(watched)):
                 self._outbox.count_mark(Mark.OUTAGE_FOUND)
