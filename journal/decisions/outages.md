@@ -14,7 +14,7 @@ Hedges do not help: they are off for large votes, and their budget treats much s
 | A shorter ping timeout | A thin link queues 2 s, and the timeout decides whether a cell closes without a voter. |
 | TCP's retransmission count | It tells a busy process from a lost link, but not a queue from one, and misses a paused process. Not built. |
 | Short timeouts once reports list a fifth of the peers | That would also apply after kills, where it gains nothing, and CPU time is shortest. Not built. |
-| **Short timeouts once some peer has seen a fifth of its servers fall silent, while the others answer promptly** | Chosen. |
+| **Short timeouts once some peer has seen many of its servers fall silent, while the others answer promptly** | Chosen. |
 
 The evidence travels as the remaining seconds in each ping and pong, so it reaches just the peers that wait or are waited for. It is rounded down at each hop, and nothing
 renews it, so false suspicions cannot sustain it. Each server is tried once: one that is heard afterwards has the normal timeout again.
@@ -40,6 +40,10 @@ No running server became `MISSING` in either run. In one run of 250 real peers, 
 - **The attempt after an abort** had no outage: with small cells no peer watches 8 servers, and each waited again for peers that the decision listed as absent. That was
   [hang-133](../bugs/hang-133-slow-round-of-a-bare-quorum.md). Such peers now get the short timeout, but only if they are a fifth of the fleet: in `live_fleet`, most absent peers are back, and a slow handshake must not cost them a role.
 - **A notice of 1 s circulated for ever.** A pong passes it on at the instant of its arrival, so rounding down took nothing off. The test had let time pass between the two. Each hop now subtracts a tick first.
+- **Peers took their own outages for the fleet's,** in most rounds of simulated `live_fleet` at 400 peers, which then had up to 180 false `MISSING` states a round. The first cost check had missed that. A peer that
+  has just been cut off has answers from before the cut, so they now count only from the median ping of the silent ones. A peer that has just returned gets its connections back one by one, so it finds no outage for 20 s.
+- **A fifth was too much for a loss of a quarter.** A new leader saw 16 silent servers of 125, and the other 12 only 2 s later: it had skipped them as recently heard, and then waited a whole ping interval. That
+  interval now counts from their last message, and the share is 15%.
 - **Absent peers started new outages,** whenever repair looked for them. They no longer count.
 - **A test of redirections failed,** since the leader found a partition 3 s earlier. It sent one request less during it, and every second request moves fragments. The count now restarts when holders return.
 - **The decision after an outage listed dead peers as reachable.** A leader watched only its holders and its missing voters, so a voter that fell silent after its admission

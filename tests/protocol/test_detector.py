@@ -273,3 +273,11 @@ def test_peer_whose_own_link_has_just_returned_finds_no_outage(parts):
     run_pings(parts, SUSPICION_SECONDS - TICK_SECONDS, dict.fromkeys(range(13, 41), 0.1))
 
     assert not parts.outbox.marks[Mark.OUTAGE_FOUND]
+
+
+def test_peer_that_is_too_recent_for_a_ping_gets_it_one_interval_after_its_last_message(parts):
+    parts.detector.record_message(1)
+    parts.begin_check(parts.timing.ping_interval_seconds - TICK_SECONDS)
+    parts.detector.ping_peers([1])
+
+    assert (parts.take_messages(), run_ticks(parts, TICK_SECONDS, watched=[1])) == ([], [1])

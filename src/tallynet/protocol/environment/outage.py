@@ -4,7 +4,7 @@ A round passes through many waits, at different peers. If each found its silent 
 each would take a ping interval and a ping timeout. So the first peer that sees an *outage* says so
 in its pings and pongs, and each peer that hears of it pings the servers that it waits for. One that
 has not been heard since is *missing* after a short timeout. So is one that the last decision lists
-as absent, if that lists as many as an outage leaves.
+as absent, if that lists a fifth of the fleet.
 
 An overload also delays many answers, but they keep arriving. After an outage, the others answer as
 fast as before. So the timeout is a multiple of the slowest recent answer.
@@ -20,7 +20,9 @@ from tallynet.protocol.environment.timing import Timing
 # An outage is at least this many of the servers that a peer waits for, and this share of them.
 # Fewer drop out in every round.
 MIN_SILENT_COUNT = 8
-MIN_SILENT_SHARE = 0.2
+MIN_SILENT_SHARE = 0.15
+# Likewise for the acceptors that a decision lists as absent. Many of a smaller share are back soon.
+MIN_ABSENT_SHARE = 0.2
 # If fewer have answered, the fault may be at this peer's own link.
 MIN_ANSWERED_SHARE = 0.4
 SLOWEST_ANSWER_MULTIPLE = 2
@@ -69,7 +71,8 @@ class Outage:
 
     def handle_decision(self, absent: PeerSet, acceptor_count: int) -> None:
         self.absent = absent
-        self._decision_time = self._clock.now if _is_outage(len(absent), acceptor_count) else None
+        is_outage = len(absent) >= max(MIN_SILENT_COUNT, MIN_ABSENT_SHARE * acceptor_count)
+        self._decision_time = self._clock.now if is_outage else None
 
     def record_ping(self) -> None:
         self.first_ping_time = min(self.first_ping_time, self._clock.now)
@@ -88,7 +91,7 @@ class Outage:
         return (
             # After an outage of its own, this peer's connections recover one by one.
             self._clock.now > self._return_time + self._timing.demand_lease_seconds
-            and _is_outage(silent_count, watched_count)
+            and silent_count >= max(MIN_SILENT_COUNT, MIN_SILENT_SHARE * watched_count)
             and answered_count >= MIN_ANSWERED_SHARE * watched_count
             and self.start_outage(self._timing.demand_lease_seconds)
         )
@@ -101,7 +104,3 @@ class Outage:
         self._end_time = now + min(seconds, self._timing.demand_lease_seconds)
         self._clock.schedule_check(now)
         return True
-
-
-def _is_outage(silent_count: int, count: int) -> bool:
-    return silent_count >= max(MIN_SILENT_COUNT, MIN_SILENT_SHARE * count)

@@ -410,6 +410,9 @@ class PeerMonitor:
         recent_seconds += self.delays.get_overload_delay(peer)
         if not (watch.ping_count or self.was_heard_since(peer, now - recent_seconds)):
             self._ping_watched_peer(peer, watch)
+        elif not watch.ping_count:  # its silence counts from its last message, not from the watch
+            time = self.get_heard_time(peer) + self._timing.ping_interval_seconds
+            watch.ping_time = min(watch.ping_time, max(time, watch.resume_time))
         watch.suspicion_time = min(
             watch.suspicion_time, max(watch.first_ping_time, watch.resume_time) + timeout
         )
