@@ -39,8 +39,8 @@ Seed 78 of `test_seed_meets_the_round_timeouts_if_no_peer_sleeps` failed without
 ## A related stall that is by design
 
 In seed 2400210, a decision that removes three of ten servers was chosen while three others were stopped. It is announced only once five of the remaining seven have it, so
-the round waited. The seed still fails, because `OfflineVoters` restarts the required servers only after its second `wait_for_answers`.
-Doing that before it too made the seed pass. The status is misleading in that state: it says that too few peers can vouch for their disks.
+the round waited. The seed failed because `OfflineVoters` restarted the required servers only after its second `wait_for_answers`; it now does that before it too.
+The status said that too few peers could vouch for their disks. It now names the remaining servers to start (`tests/simulation/test_chosen_removal.py`).
 
 Seed 2500329 on `cd69f93` waits in the same state, for four of six remaining servers, of which two are stopped. But there a fourth one runs: peer 6 stays at height 4 of 8 for
-300 s, and reports that it reaches nobody. Why it does not catch up was not traced, and may be a separate bug.
+300 s, and reports that it reaches nobody. Why it does not catch up was not traced, and may be a separate bug. Both seeds run differently since later changes.

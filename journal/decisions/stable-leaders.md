@@ -40,7 +40,7 @@ This replaced the extension of a backoff for each competitor, the backoff after 
 - **Twelve proposers with the result never finished.** A granted candidate did not know the highest ballot, was refused at once, and lost its turn. Replies now carry that ballot.
 - **The standby's own suspicion made it a backup.** It then preempted a leader that all electors had just confirmed. Its watch now only starts a pre-vote.
 - **A process that restarted within a round trip won the tie** against its successor. It now has the lowest priority.
-- **Cell leaders probed the proposer during any proposal.** On a slow link they elected a successor, and the labels were sent again. They now do so only for up to four chunks.
+- **Cell leaders probed the proposer during any proposal.** On a slow link they elected a successor, and the labels were sent again. A larger one is now probed only once it is complete and three times its transfer has passed, or in an outage.
 - **The relay deferred the elected proposer's ballot** for 6 s, for a transfer whose source had just been found silent.
 - **hang-110 was fixed by luck.** One request during a brief suspicion subtracted the whole gap since the previous request. The backup's timer now runs backwards only while it suspects.
 
@@ -59,6 +59,49 @@ This replaced the extension of a backoff for each competitor, the backoff after 
 
 The election alone gains little: two hedge timeouts replace one and a suspicion of 1 s. The further changes were a successor that asks for receipts at once, a standby that
 keeps probing after the close, and cell leaders that probe the proposer once a small proposal is late.
+
+## Later heights
+
+| option | verdict |
+| --- | --- |
+| Each peer carries its incumbents to the next height | Peers that missed the notice would disagree, and an undisturbed round would gain a redirection. |
+| The decision demotes the first candidates that have restarted | Built first. A process with a proven disk does not count as restarted, so the common case was missed. |
+| **The decision demotes the first candidates that an election has replaced** | Chosen. The layout exchanges them with the second ones until the next rotation, so no message is needed. |
+
+If a third candidate was elected, the second leads at the next height. Delegates are assigned without regard to `demoted`, and the second proposer can also be a relay; neither cost was measured.
+
+## A heal
+
+`partition_heal` at 250 peers, one seed. Round 2 is split in halves for 30 s.
+
+- **Two leaders duelled for 15 s after the heal.** During the partition, voters had asked backups, which were then *required* and kept preempting the leader. A backup now restarts its
+  delay when it regains a quorum, and the leader outranks it for 8 s. Both together: labels 18.0 s after the heal before, and 12.5 s after.
+- **A returning leader preempted its successor**, since it took its stalled connections for silent electors. After a preemption, an elector counts as silent only after 2 s.
+- **A blocked proposer received the labels with every poll** if it lacked the accepted proposal: 22 V in round 4 at 300 peers. It now names the newest log that it has seen. That round was not run again.
+
+The targets of 8 s and 15 V are missed. The 12.5 s are:
+
+| seconds | step |
+| --- | --- |
+| 2 | connections return; the other side's ballot is preempted |
+| 2.5 | the leader collects receipts, and waits for 2 s without one before it asks for fragments |
+| 5.5 | incompressible votes are dispersed again, on links of 1 Mbit/s |
+| 2.5 | the tally and the labels |
+
+Catching up and repair are no longer on that path: votes of final rounds are folded instead of repaired, and `HistoryPage`s cost a peer at most 4.2 V. So no further budget was built.
+The worst peers are a relay of incompressible labels that also serves lost nodes (16 V of chunks in round 1), and the leader of 140 holders, whose pings, receipts and log
+requests add up to about 20 V each way while the partition lasts. Asking returned holders for their own fragments at once should save 1.5 to 2 s; it was not tried.
+
+## A quarter of the servers
+
+400 peers, 60% outbound-only, all votes at once; the lost servers include the proposer and the cell's leader (`leaders_lost` on real peers). p99 of the labels; 2.2 to 2.7 s without a fault.
+
+| the servers fail | killed | silent |
+| --- | --- | --- |
+| 0.3 s after the submits | 3.2 | 9.3 |
+| as the proposal starts | 3.1 to 3.5 | 5.9; 8.1 while only proposals of four chunks were probed |
+
+In the case of 9.3 s the new leader is prepared after 1.6 s. It finds the silent holders only at about 5 s, and then has their fragments sent again.
 
 ## Not done
 

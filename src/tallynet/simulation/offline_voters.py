@@ -48,6 +48,7 @@ class OfflineVoters:
             simulation.scheduler.advance_time(1.0)
         for cut in cuts:
             simulation.network.remove_cut(cut)
+        self._start_required_acceptors()
         simulation.wait_for_answers(self._timeout)
         self._restart_acceptors()
         simulation.wait_until(self._check_round, self._timeout, "the round with offline voters")
@@ -127,6 +128,11 @@ class OfflineVoters:
         simulation.scheduler.advance_time(3)
 
     def _check_round(self) -> bool:
+        self._start_required_acceptors()
+        self._complete_quorum()
+        return self._is_final
+
+    def _start_required_acceptors(self) -> None:
         """Restarts and pending membership changes can raise the quorums."""
         simulation = self._simulation
         acceptors = self._chain.get_acceptors(self._height)
@@ -134,8 +140,6 @@ class OfflineVoters:
         available = simulation.registered - PeerSet.from_indices(stopped)
         if not (self._is_final or self._bounds.can_decide(available, self._height)):
             simulation.start_peers(acceptors)
-        self._complete_quorum()
-        return self._is_final
 
     def _check_votes(self, voters: list[int]) -> None:
         final_round = self._simulation.promises.rounds[self._round_number]

@@ -3,7 +3,8 @@
 from collections.abc import Callable
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import Responders
+from tallynet.consensus.quorum import Responders, count_decision_quorum
+from tallynet.formatting import format_peers
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.subsets import Subset
@@ -44,6 +45,15 @@ class ProgressDescriber:
         ):
             self._quorum_reason = describe_untrusted_quorum(responders, has_conflict)
             self._untrusted_peers = responders.members
+
+    def describe_chosen_removal(self, responders: PeerSet, remaining: PeerSet) -> None:
+        """Explain that too few of the `remaining` acceptors are among the `responders`."""
+        quorum = count_decision_quorum(len(remaining), self._settings.quorum_percent)
+        self._quorum_reason = (
+            f"a removal is decided, and takes effect once {quorum} of the {len(remaining)} "
+            f"remaining always-on peers have it. Start {format_peers(remaining - responders)}"
+        )
+        self._untrusted_peers = responders
 
     def explain_quorum(self, find_unreachable_peers: Callable[[], PeerSet]) -> str:
         """Return why the last poll had no quorum, or "" if another acceptor is reachable now.

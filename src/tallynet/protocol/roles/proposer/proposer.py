@@ -352,9 +352,7 @@ class Proposer:
             self.election.handle_missing_quorum()
             self._polls.reset_timeout()
             self._record_poll(has_quorum=False)
-            self.describer.describe_responders(
-                leader.promised - message.unreachable, leader.has_conflict
-            )
+            self._describe_missing_quorum(leader, message)
             self._ballots.delay_ballot()
             self._abandon_ballot()
         elif leader.is_prepared and not was_prepared and leader.entries:
@@ -368,12 +366,23 @@ class Proposer:
 
         Once it is announced, the operator may discard the quorum from which it could be learned.
         """
-        decision, acceptors = decode_proposal(entry).decision, self._epoch.registry.acceptors
-        if (remaining := acceptors - collect_indices(decision.removals)) == acceptors:
+        if (remaining := self._find_remaining_acceptors(entry)) == self._epoch.registry.acceptors:
             return True
         quorum = count_decision_quorum(len(remaining), self._settings.quorum_percent)
         informed = message.reply.responders.members & remaining
         return message.poll_number == CHOSEN_POLL_NUMBER and len(informed) >= quorum
+
+    def _find_remaining_acceptors(self, entry: bytes) -> PeerSet:
+        removals = decode_proposal(entry).decision.removals
+        return self._epoch.registry.acceptors - collect_indices(removals)
+
+    def _describe_missing_quorum(self, leader: Leader, message: RelayReply) -> None:
+        if leader.commit_length:
+            remaining = self._find_remaining_acceptors(leader.entries[0])
+            self.describer.describe_chosen_removal(message.reply.responders.members, remaining)
+        else:
+            responders = leader.promised - message.unreachable
+            self.describer.describe_responders(responders, leader.has_conflict)
 
     def _propose_recovery(self, leader: Leader, unreachable: PeerSet, source: int | None) -> None:
         if self._recovery.is_active and self._recovery.check_poll(leader, unreachable, source):
