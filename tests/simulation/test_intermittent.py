@@ -4,21 +4,25 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.interface import VoteState
 from tallynet.protocol.messages.relay import RelayChunk, RelayRequest
 from tallynet.protocol.roles.gateway.routes import Routes
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
+    PROBE_COUNT,
     TIMEOUT_SECONDS,
     admit_votes,
     get_status,
     join_peers,
     list_abort_reasons,
     list_checkpoints,
+    poll_vote,
     read_tally,
     start_network,
     start_peers,
+    wait_for_answer,
 )
 
 ALWAYS_ON = range(6)
@@ -111,3 +115,16 @@ def test_replayed_proof_of_freshness_does_not_make_a_phone_ready(monkeypatch):
 
     monkeypatch.undo()
     simulation.wait_for_catch_up([3], 60)
+
+
+def test_wiped_phone_does_not_refuse_its_counted_vector_while_another_is_pending():
+    simulation = start_network([build_member(i, is_intermittent=i == 3) for i in range(4)])
+    first, second = [1] * PROBE_COUNT, [2] * PROBE_COUNT
+    assert wait_for_answer(simulation, 3, first) is VoteState.ACKNOWLEDGED
+    simulation.wipe_peer(3)
+    start_peers(simulation, [3])
+
+    assert poll_vote(simulation, 3, second) is VoteState.PENDING
+
+    assert wait_for_answer(simulation, 3, first) is VoteState.ACKNOWLEDGED
+    assert wait_for_answer(simulation, 3, second) is VoteState.ALREADY_VOTED

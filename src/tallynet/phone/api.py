@@ -199,7 +199,8 @@ class PhoneRoutes:
             if result.state is VoteState.PENDING:
                 pending = result
             is_unknown = result.state is VoteState.UNKNOWN and pending is not None and was_open
-            return None if result.state is VoteState.PENDING or is_unknown else result
+            is_waiting = result.state in (VoteState.PENDING, VoteState.CATCHING_UP)
+            return None if is_waiting or is_unknown else result
 
         was_open = self._phone is None or round_number > self._phone.last_decided_round
         result = await self._poll_result(submit_vote, timeout_seconds)
