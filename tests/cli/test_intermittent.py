@@ -5,13 +5,14 @@ import json
 import numpy as np
 import pytest
 
-from tallynet import embedding
 from tallynet.cluster.enrollment import Certificates
 from tallynet.cluster.manifest import load_cluster
 from tallynet.embedding import EmbeddedPeer
 from tallynet.phone import reads
+from tallynet.phone.platform import ServerError
+from tallynet.phone.registration import KeyRegistration
+from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.documents import read_document
-from tallynet.runtime.service import serve_until_cancelled
 from tests.cluster.support import (
     CLASS_COUNT,
     HANG_TIMEOUT_SECONDS,
@@ -164,16 +165,14 @@ def test_phone_refuses_a_forged_record(tmp_path, free_ports, monkeypatch, forged
         run_command("cluster", "stop", directory)
 
 
-def test_handshake_refuses_a_phone_that_runs_as_a_peer(tmp_path, free_ports, monkeypatch):
+def test_handshake_refuses_a_phone_that_sends_no_signing_key(tmp_path, free_ports):
     create_network(tmp_path, free_ports, 1, 2)
-    cluster = load_cluster(directory := tmp_path / "network")
-    monkeypatch.setattr(embedding, "select_service", lambda _: serve_until_cancelled)
-    log_path = cluster.get_log_path(cluster.peers[0])
+    directory = tmp_path / "network"
+    registration = KeyRegistration(load_peer_directory(directory / "peers/0001"), b"")
     try:
         run_command("cluster", "start", directory, "--peer=0")
-        with EmbeddedPeer(directory / "peers/0001") as phone:
-            wait_until(lambda: "peer 1 is a phone" in log_path.read_text())
-            assert phone.client.get_status().state == "catching_up"
+        with pytest.raises(ServerError, match="peer 1 is a phone, and must use the gateways"):
+            registration.send_key(HANG_TIMEOUT_SECONDS)
     finally:
         run_command("cluster", "stop", directory)
 
