@@ -68,7 +68,7 @@ keeps probing after the close, and cell leaders that probe the proposer once a s
 | The decision demotes the first candidates that have restarted | Built first. A process with a proven disk does not count as restarted, so the common case was missed. |
 | **The decision demotes the first candidates that an election has replaced** | Chosen. The layout exchanges them with the second ones until the next rotation, so no message is needed. |
 
-If a third candidate was elected, the second leads at the next height. Delegates are assigned without regard to `demoted`, and the second proposer can also be a relay; neither cost was measured.
+A successor with less than half of the uplink rate gives the role back at the next height. If a third candidate was elected, the second leads at the next height. Delegates are assigned without regard to `demoted`, and the second proposer can also be a relay; neither cost was measured.
 
 ## A heal
 
@@ -101,7 +101,8 @@ requests add up to about 20 V each way while the partition lasts. Asking returne
 | 0.3 s after the submits | 3.2 | 9.3 |
 | as the proposal starts | 3.1 to 3.5 | 5.9; 8.1 while only proposals of four chunks were probed |
 
-In the case of 9.3 s the new leader is prepared after 1.6 s. It finds the silent holders only at about 5 s, and then has their fragments sent again.
+On 120 real peers of a busy machine, one run with kills passed its checks, in 3.6 and 2.4 s. In the case of 9.3 s the new leader is prepared after 1.6 s. It finds the silent holders only at about 5 s, and then has their fragments sent again.
+[Finding that outage sooner](outages.md) has since lowered it to 8.1 s.
 
 ## Not done
 

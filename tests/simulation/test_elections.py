@@ -11,6 +11,7 @@ from tallynet.protocol.messages.election import (
     PreVoteRequest,
 )
 from tallynet.protocol.messages.relay import RelayReply, RelayRequest
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -189,3 +190,18 @@ def test_proposer_without_a_quorum_receives_an_accepted_proposal_once():
     simulation.scheduler.advance_time(60)
 
     assert len(logs) == 1
+
+
+def test_only_fast_server_proposes_again_in_the_next_round():
+    role = "proposer"
+    members = [build_member(index, 256 if index else 5_000) for index in range(7)]
+    simulation = start_network(members, FIXED_RATES)
+    assert list_candidates(simulation, role)[0] == 0
+    admit_votes(simulation, [1])
+    simulation.stop_peers([0])
+    simulation.scheduler.advance_time(1)
+    start_peers(simulation, [0])
+    assert collect_leaders(simulation, role, range(7)) != {0}
+
+    run_round(simulation, range(7))
+    assert collect_leaders(simulation, role, range(7)) == {0}

@@ -8,6 +8,8 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.placement.layout import HEIGHTS_PER_ROTATION, Cell, Layout
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 
+MAX_RATE_RATIO = 2
+
 
 class Incumbents:
     """A role is the index of a cell, or None for the proposer. Only one height is kept."""
@@ -31,12 +33,18 @@ class Incumbents:
             return NO_PEERS
         demoted = layout.demoted if (height + 1) % HEIGHTS_PER_ROTATION else NO_PEERS
         for cell_index, ballot in self._ballots.items() if height == self._height else ():
-            first = next(
+            candidates = (
                 layout.iterate_proposers(height)
                 if cell_index is None
                 else layout.cells[cell_index].iterate_leaders(height)
             )
-            demoted = (demoted | PeerSet.from_indices([first])) - PeerSet(1 << ballot.peer)
+            first = next(candidates)
+            second = next(filter(first.__ne__, candidates), first)
+            demoted -= PeerSet.from_indices([ballot.peer])
+            # A slower successor would delay every round by more than a takeover costs.
+            get_rate = layout.placement.get_rate
+            if first != ballot.peer and get_rate(first) <= MAX_RATE_RATIO * get_rate(second):
+                demoted |= PeerSet.from_indices([first])
         return demoted
 
     def iterate_leaders(self, cell: Cell, height: int) -> Iterator[int]:
