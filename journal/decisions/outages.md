@@ -34,6 +34,7 @@ Simulated p99 of rounds 1 to 3 at 300 peers, in seconds, with only this change b
 | seed 2 | 16.8, 22.0, 6.0 | 13.8, 21.2, 6.1 |
 
 No running server became `MISSING` in either run. In one run of 250 real peers, on a machine with a load of 80 to 160 on 32 cores, no peer found an outage before a fault.
+Nor did any in a run of 400 with kills, which a load of 135 slowed to twice its time. Both runs had the share of a fifth, and 1,000 real peers are unchecked.
 
 ## What was wrong at first
 
@@ -42,6 +43,7 @@ No running server became `MISSING` in either run. In one run of 250 real peers, 
 - **A notice of 1 s circulated for ever.** A pong passes it on at the instant of its arrival, so rounding down took nothing off. The test had let time pass between the two. Each hop now subtracts a tick first.
 - **Peers took their own outages for the fleet's,** in most rounds of simulated `live_fleet` at 400 peers, which then had up to 180 false `MISSING` states a round. The first cost check had missed that. A peer that
   has just been cut off has answers from before the cut, so they now count only from the median ping of the silent ones. A peer that has just returned gets its connections back one by one, so it finds no outage for 20 s.
+  Two of those runs, repeated, have no outage and no `MISSING` state.
 - **A fifth was too much for a loss of a quarter.** A new leader saw 16 silent servers of 125, and the other 12 only 2 s later: it had skipped them as recently heard, and then waited a whole ping interval. That
   interval now counts from their last message, and the share is 15%.
 - **Absent peers started new outages,** whenever repair looked for them. They no longer count.
@@ -57,3 +59,6 @@ No running server became `MISSING` in either run. In one run of 250 real peers, 
   in every batch of every round, under the highest load. A ping to all holders 0.5 s after the close would save 1.4 s in round 1, at the same risk. Neither was built.
 - Each silent peer that is first needed later still costs 1 s: a dead leader, then its cell's holders, then a substitute.
 - A thin voter whose delegate is lost uploads its 94 KB again, which takes 3.2 s. The simulator also charges the whole first upload to a silent peer, which TCP would not send.
+- `mass_dropout` misses its targets of 8, 12 and 5 s. At 300 simulated peers (seed 1), it now takes 8.8, 11.2 and 5.7 s if the peers are killed, and 12.3, 12.8 and 5.7 s if they are silent. Seed 2, which loses its first
+  three proposers, takes about 11, 18 and 9 s if silent. Round 3 has no fault: 3.2 s are the upload of 94 KB at 256 kbit/s, 1.1 s the admission, and 1.3 s the labels. In round 1 the restores take 2.7 s, of which
+  half is a tail behind the queues of 1 Mbit/s holders.

@@ -59,3 +59,10 @@ and 12.4 KB around the [outages](outages.md).
 
 An idle peer made 854 calls in `protocol/` for each heartbeat before, and 896 after both, mostly through the accessors of the record. `suspected` is therefore a plain attribute again, and
 a parent no longer counts its subtree for each unchanged heartbeat. That saved 54 calls.
+
+## Not done
+
+- **An overload is forgotten too slowly.** A leader at 256 kbit/s still added 26 s to its timeouts and leases half a minute after its link had gone idle. A timely pong could end that, but pongs are timely *because*
+  the peers then ping less, so the overload would return. The leases would also need the voters to resume their renewals first.
+- **Reported suspicions outlive a return.** A peer that a view or a poll listed is suspected by whoever first watches it in the next 20 s, until its first pong. Simulated `live_fleet` at 400 peers has up to a few
+  hundred such false suspicions a round.
