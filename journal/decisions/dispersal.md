@@ -119,3 +119,12 @@ The fragments fell from 344 to 130 KB a peer, and the uploads from 3.5 to 1.3.
 23 frames of fragments 9.3 ms; the submit 6.0; a delegate's decoding 4.2; commits 4.3; pings and pongs about 4. A frame of fragments is 90 Python calls, none of which stands out.
 On 32 cores, 1,000 such peers need 1.7 s, so that workload is bound by CPU time there. A voter no longer pings its standby delegate in advance, since the detector
 now probes later candidates in parallel once the first is late. That is a fifth of a burst's pings.
+
+## A voter that was cut off
+
+A voter that reaches no holder ends as its own delegate, and stayed that after its return. Its vote then waited for the leader's stall timeout, which slow links extend to 20 s.
+It now uploads again once one of its first two delegates answers. In a simulation of 30 peers, its admission followed its return after 10.5 s instead of 14.0 s.
+The rest is not the upload, which left after 0.5 s: the voter addressed a backup, and the real leader only after 9.4 s.
+
+After a healed partition, a leader still asks for missing fragments 4 s after it could: 2 s in which holders may return, and 2 s after the last receipt.
+Returned holders need only their own fragments, so that request could leave at once. That is not built.

@@ -219,3 +219,16 @@ def test_late_holder_shares_its_own_dispersal():
     counts = count_sent_messages(simulation)
     admit_votes(simulation, [voter])
     assert (counts[Upload], simulation.count_marks()[Mark.SHARE_TAKEN_OVER]) == (1, 0)
+
+
+def test_voter_that_has_reached_no_holder_uploads_again_when_it_returns():
+    simulation = start_second_round()
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)  # past the checkpoint that records the sum
+    simulation.cut_off_peers([VOTER])
+    submit_votes(simulation, [VOTER])
+    uploader = simulation.nodes[VOTER].process.peer._attempt.voter._uploader
+    simulation.wait_until(lambda: uploader._delegate == VOTER, TIMEOUT_SECONDS, "the last resort")
+    counts = count_sent_messages(simulation)
+    simulation.network.cuts.clear()
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+    assert (counts[Upload], counts[DispersalRequest]) == (1, 0)

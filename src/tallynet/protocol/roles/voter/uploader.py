@@ -79,6 +79,7 @@ class Uploader:
         # After a failed delegate: the leader, which reaches each holder that its admission needs.
         self._fallback: int | None = None
         self._upload_count = 0
+        self._cut_off_time: float | None = None  # when it turned to itself, for lack of any holder
         self._awaited_holders: list[int] = []  # of the fragments that a leader has last missed
         self._upload_time = self._clock.now
         self._layout = epoch.layout
@@ -103,6 +104,8 @@ class Uploader:
             self._upload_time = self._clock.now
             if is_hedged:
                 self._pair = self._late_delegates.list_delegates()
+        if self._has_delegate_returned():
+            self._delegate = None
         candidates = self._iterate_delegates(is_small)
         delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
         assert delegate is not None  # the last candidate is this peer
@@ -118,6 +121,8 @@ class Uploader:
             assert delegate is not None
             self._bases.remove_base((self._index, self._delegate))
         self._delegate, self._session = delegate, self._detector.get_session(delegate)
+        is_cut_off = delegate == self._index and needs_delegate(self._member, self._cell)
+        self._cut_off_time = self._clock.now if is_cut_off else None
         upload = self._send_upload(delegate, Upload(self._height, vote_id, slices), vector)
         # A ping to the delegate waits behind the upload. The link may be slower than its hint, so
         # the ping delay doubles with each upload.
@@ -162,6 +167,7 @@ class Uploader:
             self._fallback = leader if is_due and leader in self._cell.rule.members else None
             self.handle_upload_request(delegate, UploadRequest(self._height))
         elif delegate == self._index:
+            self._cut_off_time = None
             self._disperser.handle_request(self._index, request)
         else:
             self._outbox.send_message(delegate, request)
@@ -201,6 +207,20 @@ class Uploader:
         upload = self._bases.encode_upload(route, self._codec, upload, vector)
         self._bases.add_base(route, self._height, upload.vote_id, vector)
         return upload
+
+    def _has_delegate_returned(self) -> bool:
+        """Only the first two count: the first holder to return is the leader, for all voters."""
+        detector, time = self._detector, self._cut_off_time
+        if time is None or not any(
+            detector.was_heard_since(peer, time) for peer in self._cell.holders
+        ):
+            return False
+        candidates = iterate_delegates(self._layout, self._cell, self._height, self._index)
+        delegates = (peer for peer in candidates if peer not in self._failed_delegates)
+        return any(
+            detector.watch_peer(peer) and detector.was_heard_since(peer, time)
+            for peer in itertools.islice(delegates, 2)
+        )
 
     def _exclude_request_gap(self) -> None:
         """A cell without a quorum sends no requests, and that time is no fault of the delegate."""
