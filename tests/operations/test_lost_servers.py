@@ -25,9 +25,9 @@ def start_fleet(tmp_path, free_ports):
     """Return a function that starts a fleet in which round 1 is final, with the label 1."""
     clusters = []
 
-    def start(server_count, peer_count):
+    def start(server_count, peer_count, kind="intermittent"):
         roster = build_loopback_roster(peer_count, free_ports[0], free_ports[-peer_count])
-        roster = [replace(entry, intermittent=i >= server_count) for i, entry in enumerate(roster)]
+        roster = [replace(entry, **{kind: i >= server_count}) for i, entry in enumerate(roster)]
         settings = Settings(
             probe_count=PROBE_COUNT,
             class_count=CLASS_COUNT,
@@ -45,10 +45,9 @@ def start_fleet(tmp_path, free_ports):
         stop_cluster(cluster)
 
 
-def wait_for_phones(network):
-    """Wait until the wiped server 0 knows that a phone has round 1, which it does not fetch yet."""
-    wait_until(lambda: "has later decisions" in network.clients[0].get_status().progress.reason)
-    assert network.clients[0].get_status().last_final_round == 0
+def wait_for_round_1(network):
+    """Wait until the wiped server 0 has fetched it from an outbound-only peer."""
+    wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
 
 
 def test_running_majority_continues_once_the_operator_names_the_dead_servers(start_fleet):
@@ -68,7 +67,7 @@ def test_vote_from_before_the_loss_of_the_servers_counts_after_the_recovery(star
 
 
 def test_copy_of_one_identity_restarts_a_fleet_that_has_lost_every_server(start_fleet, tmp_path):
-    network = start_fleet(3, 10)
+    network = start_fleet(3, 5, "outbound_only")
     network.stop_peers(range(3))
     paths = [tmp_path / f"network/peers/{index:04}" for index in range(4)]
     (backup_path := tmp_path / "identity").mkdir()
@@ -81,15 +80,16 @@ def test_copy_of_one_identity_restarts_a_fleet_that_has_lost_every_server(start_
     assert "from a copy of its peer.key" in network.recover(3, *options, "--timeout=1", exit_code=1)
     shutil.copytree(backup_path, paths[0])
     network.start_peers([0], is_ready=False)
-    wait_for_phones(network)
-    network.recover(0, "--after-round=0", *options[1:])
-    network.run_round([0, *range(3, 10)], 2, 2)
+    wait_for_round_1(network)
+    network.recover(0, *options)
+    network.run_round([0, 3, 4], 2, 2)
     assert network.read_label(0, 1) == 1
 
 
 def test_server_with_a_new_disk_leaves_the_abandoned_chain_of_a_phone(start_fleet, tmp_path):
     """ops-62."""
-    network, servers = start_fleet(3, 4), range(3)
+    network, servers = start_fleet(3, 6, "outbound_only"), range(3)
+    network.stop_peers(others := [4, 5])
     for index in servers:
         run_command("peer", "backup", network.get_path(index), tmp_path / str(index))
     network.run_round(range(4), 2, 2)
@@ -97,21 +97,19 @@ def test_server_with_a_new_disk_leaves_the_abandoned_chain_of_a_phone(start_flee
     for index in servers:
         shutil.rmtree(network.get_path(index))
         (tmp_path / str(index)).rename(network.get_path(index))
-    network.start_peers(servers, is_ready=False)
+    network.start_peers(running := [*servers, *others], is_ready=False)
     wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
     network.recover(0, "--after-round=1")
-    network.run_round(servers, 2, 3)
-    network.run_round(servers, 3, 3)
-    network.stop_peers(servers)
+    network.run_round(running, 2, 3)
+    network.run_round(running, 3, 3)
+    network.stop_peers(running)
     shutil.rmtree(network.get_path(0) / "state")
     network.start_peers([0, 3], is_ready=False)
-    wait_for_phones(network)
-    network.recover(0, "--after-round=0", "--timeout=10", exit_code=1)  # two servers are silent
     wait_until(
         lambda: len({network.clients[index].get_status().undecided_height for index in (0, 3)}) == 1
     )
 
-    network.start_peers([1, 2])
+    network.start_peers([1, 2, *others])
 
     wait_until(lambda: read_state(network.clients[0]) == "ready")
     assert network.read_label(0, 2) == 3
@@ -136,17 +134,24 @@ def test_labels_and_tally_survive_two_of_three_disks(start_fleet):
     assert tally.counts.sum() == voter_count * PROBE_COUNT
 
 
-def recover_only_server(start_fleet):
-    network = start_fleet(1, 4)
+def wipe_only_server(network):
     network.stop_peers([0])
     shutil.rmtree(network.get_path(0) / "state")
     network.start_peers([0], is_ready=False)
-    wait_for_phones(network)
-    network.recover(0, "--after-round=0")
-    return network
 
 
-def test_only_server_gets_its_rounds_back_from_the_phones(start_fleet):
-    network = recover_only_server(start_fleet)
+def test_only_server_gets_its_rounds_back_from_outbound_only_peers(start_fleet):
+    wipe_only_server(network := start_fleet(1, 4, "outbound_only"))
+    wait_until(lambda: read_state(network.clients[0]) == "ready")
     network.run_round(range(4), 2, 2)
     assert network.read_label(0, 1) == 1
+
+
+def test_phones_follow_the_recovery_of_a_server_that_has_lost_their_round(start_fleet):
+    wipe_only_server(network := start_fleet(1, 4))
+
+    network.recover(0, "--after-round=0")
+
+    for index in range(4):
+        wait_until(lambda: network.clients[index].get_status().last_final_round == 0)  # noqa: B023
+    network.run_round(range(4), 1, 2)

@@ -56,7 +56,8 @@ def test_signing_continues_after_a_recovery_has_abandoned_a_merged_order(network
     network.run_round(SERVERS, 2, 3)
 
     assert "not seen in a decision" not in list_key_orders(network)
-    assert len(read_ledger(network.directory).applied_orders) == 2
+    actions = [order.action for order in read_ledger(network.directory).applied_orders]
+    assert actions == ["enroll", "publish", "rotate"]  # the key may have enrolled phones
 
 
 def test_recovery_keeps_an_enrollment_key_revoked(network, tmp_path):
@@ -65,11 +66,10 @@ def test_recovery_keeps_an_enrollment_key_revoked(network, tmp_path):
     back_up_peers(network, SERVERS, tmp_path / "backup")
     key_id = list_key_orders(network).split("enrollment key ")[1][:16]
     submit_change(network, tmp_path, "keys", "revoke", key_id)
-    sequence = network.clients[0].get_status().key_sequence
 
     restore_and_recover(network, tmp_path)
 
-    assert network.clients[0].get_status().key_sequence == sequence
+    assert [key.is_revoked for key in network.clients[0].get_members().enrollment_keys] == [True]
 
 
 @pytest.mark.parametrize("is_merged", [True, False])

@@ -110,7 +110,7 @@ SEEDED_BUGS = {
     ),
     "vote_is_acknowledged_before_fsync": SeededBug(
         {"durability"},
-        [Patch(Voter.submit_vote, "if is_admitted and is_synced:", "if is_admitted:")],
+        [Patch(Voter._check_vote, "if is_admitted and is_synced:", "if is_admitted:")],
         has_stalled_voters,
     ),
     "vote_is_acknowledged_before_commit": SeededBug(
@@ -149,7 +149,7 @@ SEEDED_BUGS = {
         {"one_admission", "durability"},
         [
             Patch(
-                Voter.submit_vote,
+                Voter._check_vote,
                 "if is_admitted and is_synced:",
                 "if self.admitted_id and is_synced:",
             )
@@ -208,8 +208,8 @@ SEEDED_BUGS = {
         [
             Patch(
                 ChainView.get_status,
-                "self._finality.last_final_round",
-                "self._history.last_final_round",
+                "self._history.epoch, self._finality.last_final_round",
+                "self._history.epoch, self._history.last_final_round",
             ),
             Patch(
                 ChainView.find_result,

@@ -6,6 +6,8 @@ from typing import Any, ClassVar, Generic, NamedTuple, Protocol, Self, TypeVar
 from msgspec import Struct
 from msgspec.structs import astuple
 
+PUBLIC_KEY_BYTES = 65  # an uncompressed point of P-256
+
 
 class FormatError(ValueError):
     """Bytes are not a valid encoding. The decoders of this package raise no other exception."""

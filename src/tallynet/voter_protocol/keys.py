@@ -7,7 +7,8 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-PUBLIC_KEY_BYTES = 65  # an uncompressed point
+from tallynet.voter_protocol.fields import PUBLIC_KEY_BYTES
+
 _CURVE = ec.SECP256R1()
 _GROUP_ORDER = 0xFFFFFFFF00000000FFFFFFFFFFFFFFFFBCE6FAADA7179E84F3B9CAC2FC632551
 

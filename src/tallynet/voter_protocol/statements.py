@@ -8,6 +8,7 @@ from tallynet.voter_protocol.fields import (
     FLAG,
     INDEX,
     POSITIVE,
+    PUBLIC_KEY_BYTES,
     TEXT,
     U8,
     Bounded,
@@ -17,7 +18,6 @@ from tallynet.voter_protocol.fields import (
     Record,
     Repeated,
 )
-from tallynet.voter_protocol.keys import PUBLIC_KEY_BYTES
 
 CONTEXT_BYTES = 8
 MAX_SERVER_COUNT = 15

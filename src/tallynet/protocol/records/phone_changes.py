@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
-from tallynet.voter_protocol.keys import PUBLIC_KEY_BYTES
+from tallynet.voter_protocol.fields import PUBLIC_KEY_BYTES
 
 # By phone. The key is empty for an expired phone that has one, and so only returns.
 Registrations = dict[PeerIndex, Annotated[bytes, Meta(max_length=PUBLIC_KEY_BYTES)]]

@@ -18,7 +18,7 @@ from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
 from tallynet.protocol.members import PackedMembers
 from tallynet.protocol.records.phone_changes import PhoneChanges
 from tallynet.protocol.records.uplinks import NO_RATES, Rates, merge_rates
-from tallynet.voter_protocol.keys import PUBLIC_KEY_BYTES
+from tallynet.voter_protocol.fields import PUBLIC_KEY_BYTES
 
 _NO_JOINS = PackedMembers.pack_members(())
 
