@@ -44,3 +44,20 @@ after all, the leader's request for the fragments brings it, as after a restart.
 With rounds of 60 ms and two retained ones, the folds of expired rounds never finished. Their stores stayed until their leases ended, and their blob writes for five minutes:
 255 allocations a round on the proposer. Both now end with the round. The writer must also refuse a new write of such a round: dropping it in each check while a fold
 renewed it made rounds ten times slower. `test_rounds_leak_no_memory_and_no_file_descriptors` covers the leak.
+
+## Measured at 40,000 phones
+
+Real servers on one busy machine, over loopback. 24,005 phones, the quorum, sent keyboard votes of 50,000 probes through the gateways, 150 a second. Times are indications.
+
+| | 7 servers, two runs | 10 servers in two cells, one cell killed after 19,770 votes |
+| --- | --- | --- |
+| Until every receipt was in the ledger again | | 7 s, one abort |
+| From the last receipt to the decision | 0.9 and 1.8 s | 12 s, at 41 s after the loss |
+| Read of 250 rows | 0.05 to 0.11 s | |
+| Erasure after the decision | 44 and 47 s | |
+| Stored tally of one round, on one server | 26.5 MB | |
+| Memory of the largest server | 125 MB before the round, 500 at 14,000 votes, 660 at 24,000 | 650 MB |
+| Iterations of the event loop above 100 ms of CPU time | 46, the longest 273 ms (second run) | 50, the longest 283 ms |
+
+Memory grows on the executors, more slowly than the votes; its cause was not profiled. Most long iterations are many short events together, such as the signatures of confirmations:
+nothing limits how many one iteration takes. The single call above 100 ms is the count of one streamed increment of about 1,000 small votes.

@@ -82,4 +82,4 @@ The deleted tunnels have a [cost](split-servers.md).
 ## Not done
 
 - A proposer with partial links that cannot store the manifest of a recovered round is not replaced.
-- Recovery is tested with tens of votes. A lost cell of 20,000 votes has not been measured.
+- Memory and the event loop miss their targets at 40,000 phones; see [the measurements](bounded-work.md#measured-at-40000-phones).

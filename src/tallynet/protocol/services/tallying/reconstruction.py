@@ -234,6 +234,8 @@ class FragmentReconstruction:
     def _list_queued_rebuilds(self) -> list[Rebuild]:
         """Return those above the budget. A failed rebuild keeps its share until it expires."""
         pending = [rebuild for rebuild in self._rebuilds.values() if rebuild.is_pending]
+        if len(pending) < 2:  # the estimate would index all fragments of the height
+            return []
         vote_bytes = self._store.estimate_fragment_bytes() * self._epoch.layout.slice_count
         limit = MAX_REBUILD_BYTES if self._store.is_round_open else MAX_BACKGROUND_REBUILD_BYTES
         return pending[max(1, limit // max(1, vote_bytes)) :]
