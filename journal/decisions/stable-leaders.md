@@ -42,6 +42,8 @@ This replaced the extension of a backoff for each competitor, the backoff after 
 - **A process that restarted within a round trip won the tie** against its successor. It now has the lowest priority.
 - **Cell leaders probed the proposer during any proposal.** On a slow link they elected a successor, and the labels were sent again. A larger one is now probed only once it is complete and three times its transfer has passed, or in an outage.
 - **The relay deferred the elected proposer's ballot** for 6 s, for a transfer whose source had just been found silent.
+- **The incumbent sat out a backoff of a minute** while its backups gave way (seed 5100128, a bare quorum). A leader that reaches its electors now has no backoff,
+  and no peer drops a ballot whose proposal is in transit.
 - **hang-110 was fixed by luck.** One request during a brief suspicion subtracted the whole gap since the previous request. The backup's timer now runs backwards only while it suspects.
 
 ## Takeover at the end of a round

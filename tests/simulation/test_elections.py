@@ -2,7 +2,7 @@
 
 import pytest
 
-from tallynet.consensus.messages import Accept
+from tallynet.consensus.messages import Accept, Ballot, Log, Prepare
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.election import (
     LeaderNotice,
@@ -205,3 +205,21 @@ def test_only_fast_server_proposes_again_in_the_next_round():
 
     run_round(simulation, range(7))
     assert collect_leaders(simulation, role, range(7)) == {0}
+
+
+def test_proposer_that_reaches_its_electors_has_no_backoff():
+    simulation = start_second_round()
+    leader, rival, *others = list_candidates(simulation, "proposer")
+    admit_votes(simulation, others[:3])
+    process, other = (simulation.nodes[peer].process for peer in (leader, others[-1]))
+    for count in range(1, 9):
+        prepare = Prepare(Ballot(1_000 * count, rival, 0), Log().log_id)
+        other.peer._attempt.fleet_acceptor.handle_request(prepare, lambda _: None)
+        other.request_flush()
+        process.peer._attempt._proposer._start_poll()
+        process.request_flush()
+        simulation.scheduler.advance_time(FIXED_RATES.retry_delay_seconds)
+
+    assert process.peer.marks[Mark.PROPOSER_PREEMPTED] == 8
+    submit_votes(simulation, range(PEER_COUNT))
+    simulation.wait_for_round(2, FIXED_RATES.ping_timeout_seconds)

@@ -40,18 +40,21 @@ class Ballots:
     def delay_ballot(self) -> None:
         self.start_time = self._clock.now + self._random.uniform(0, self._backoff)
 
-    def handle_preemption(self, higher_ballot: Ballot, phase_seconds: float = 0.0) -> None:
+    def handle_preemption(
+        self, higher_ballot: Ballot, needs_backoff: bool, phase_seconds: float = 0.0
+    ) -> None:
         """In a duel, the competitor first gets time for two phases as long as the preempted one.
 
         One preemption shows no duel: the other side of a partition leaves a higher ballot behind.
         The pre-vote finds a competitor that is at work, unless partial links hide it.
         """
-        min_delay = min(2 * phase_seconds, MAX_BACKOFF_SECONDS) if self._was_preempted else 0.0
+        is_duel = self._was_preempted and needs_backoff
+        min_delay = min(2 * phase_seconds, MAX_BACKOFF_SECONDS) if is_duel else 0.0
         # The competing leader starts up to one ballot per poll interval while this process waits.
         margin = math.ceil((min_delay + self._backoff) / self._timing.poll_interval_seconds) + 1
         self._highest_counter = higher_ballot.counter + margin
         self.start_time = self._clock.now
-        if self._was_preempted:
+        if is_duel:
             self.delay_ballot()
             self.start_time += min_delay
         self._backoff = min(2 * self._backoff, MAX_BACKOFF_SECONDS)

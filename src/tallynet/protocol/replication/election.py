@@ -86,6 +86,7 @@ class Election:
         self._forwarded: dict[int, PreVote] = {}  # by candidate
         self._highest_ballot = NO_BALLOT
         self._had_ballot = False
+        self._has_electors = True  # whether a majority of them has answered the last pre-vote
         self._blocked_time = math.inf  # since when this peer finds no quorum
         self._return_time = -math.inf  # when such a period last ended
         self._granted_peer: int | None = None
@@ -101,6 +102,11 @@ class Election:
     def is_elected(self) -> bool:
         """Whether this peer has won the role, and has yet to complete phase 1."""
         return self._is_elected
+
+    @property
+    def needs_backoff(self) -> bool:
+        """A leader that reaches its electors needs none: its pre-vote waits for a rival."""
+        return not (self._is_first and self._has_electors)
 
     @property
     def _incumbent(self) -> Ballot:
@@ -147,8 +153,9 @@ class Election:
         """Call it on each check while the role has work."""
         is_next = self._requests.should_lead(self.iterate_candidates())
         self._is_required = is_next and self._is_needed
+        is_proposing = self._is_leading and self._get_role().get_priority() is Priority.PROPOSING
         self._is_leading = not self._is_resigning and (
-            self._is_elected or (self._is_required and self._is_informed)
+            self._is_elected or is_proposing or (self._is_required and self._is_informed)
         )
         if self._is_leading:
             self._has_request = False
@@ -257,6 +264,7 @@ class Election:
                 self._send_reply(candidate, request, priority)
         own = self._pre_vote
         if own is not None and (priority := own.check_outcome()) is not None:
+            self._has_electors = own.has_majority
             self._finish_pre_vote(own.request.priority, priority)
 
     def _iterate_planned_candidates(self) -> Iterator[int]:

@@ -42,6 +42,10 @@ class PreVote:
         for peer in peers:
             environment.outbox.send_message(peer, request)
 
+    @property
+    def has_majority(self) -> bool:
+        return self._missing_count <= 0
+
     def handle_reply(self, sender: int, priority: Priority) -> None:
         if sender in self._pending_peers:
             self._pending_peers.remove(sender)
@@ -50,8 +54,8 @@ class PreVote:
 
     def check_outcome(self) -> Priority | None:
         """Return the highest priority of a rival, or None while answers are awaited."""
-        has_majority = self._missing_count <= 0 and self._index not in self._pending_peers
-        if has_majority or self._priority >= max(self.request.priority, Priority.LEADER):
+        is_complete = self.has_majority and self._index not in self._pending_peers
+        if is_complete or self._priority >= max(self.request.priority, Priority.LEADER):
             return self._priority
         if set(filter(self._is_silent, sorted(self._pending_peers))) == self._pending_peers:
             return self._priority

@@ -115,7 +115,7 @@ class CellReplicator:
         leader.handle_reply(reply)
         if leader.higher_ballot is not None:
             self._outbox.count_mark(Mark.CELL_LEADER_PREEMPTED)
-            self._ballots.handle_preemption(leader.higher_ballot)
+            self._ballots.handle_preemption(leader.higher_ballot, self._election.needs_backoff)
             self.stop_leading()
             self._clock.schedule_check(self._ballots.start_time)
         else:

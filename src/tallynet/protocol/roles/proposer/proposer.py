@@ -344,7 +344,9 @@ class Proposer:
         elif leader.higher_ballot is not None and not self._is_accept_in_progress(message):
             self._outbox.count_mark(Mark.PROPOSER_PREEMPTED)
             phase_seconds = self._clock.now - self._request_time
-            self._ballots.handle_preemption(leader.higher_ballot, phase_seconds)
+            self._ballots.handle_preemption(
+                leader.higher_ballot, self.election.needs_backoff, phase_seconds
+            )
             self._ballot = None
             self._abandon_ballot()
         elif message.is_complete and (message.is_accept or not leader.is_prepared):
