@@ -2,6 +2,6 @@
 
 - **Found by:** the simulator, seed 7368.
 - **Cause:** After its disk was lost, the phone took a second vector. Until the receipt of the first arrived, it refused every other one, including the first.
-- **Fix:** A phone without any vote record lets such a request wait for that receipt.
-- **Remains:** A phone that is restored from a backup has records, and can give that answer for one round trip. The vote stays counted, and a repeated request is acknowledged.
-- **Test:** `test_wiped_phone_does_not_refuse_its_counted_vector_while_another_is_pending` in `tests/simulation/test_intermittent.py`.
+- **First fix:** A phone without any vote record let such a request wait for that receipt. A phone that was restored from a backup has records, and still gave the wrong answer.
+- **Fix:** Every phone waits for a receipt of the open round before it refuses a vector, since it cannot tell whether it was restored. The price: while no gateway answers, a second vector gets 503 instead of 409.
+- **Test:** `test_wiped_phone_does_not_refuse_its_counted_vector_while_another_is_pending` and its twin for a restored phone, in `tests/simulation/test_intermittent.py`.

@@ -99,24 +99,24 @@ def run_round(simulation, voters):
     return final_round
 
 
-def poll_vote(simulation, voter, values):
+def poll_vote(simulation, voter, values, round_number=1):
     process = simulation.nodes[voter].process
     vote = Vote(np.array(values, np.int32), hash_integers(values))
-    result = process.peer.requests.submit_vote(1, vote, process.clock.read_time())
-    simulation.promises.check_vote_result(process, 1, vote, result)
+    result = process.peer.requests.submit_vote(round_number, vote, process.clock.read_time())
+    simulation.promises.check_vote_result(process, round_number, vote, result)
     process.request_flush()
     return result.state
 
 
-def wait_for_answer(simulation, voter, values):
+def wait_for_answer(simulation, voter, values, round_number=1):
     def has_answer():
-        return poll_vote(simulation, voter, values) not in (
+        return poll_vote(simulation, voter, values, round_number) not in (
             VoteState.PENDING,
             VoteState.CATCHING_UP,
         )
 
     simulation.wait_until(has_answer, TIMEOUT_SECONDS, "the answer")
-    return poll_vote(simulation, voter, values)
+    return poll_vote(simulation, voter, values, round_number)
 
 
 def read_tally(simulation, peer, round_number):

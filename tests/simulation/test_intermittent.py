@@ -128,3 +128,21 @@ def test_wiped_phone_does_not_refuse_its_counted_vector_while_another_is_pending
 
     assert wait_for_answer(simulation, 3, first) is VoteState.ACKNOWLEDGED
     assert wait_for_answer(simulation, 3, second) is VoteState.ALREADY_VOTED
+
+
+def test_restored_phone_does_not_refuse_its_counted_vector_while_another_is_pending():
+    simulation = start_network([build_member(i, is_intermittent=i == 3) for i in range(4)])
+    admit_votes(simulation, range(4))
+    simulation.wait_until(
+        lambda: get_status(simulation, 3).last_final_round == 1, TIMEOUT_SECONDS, "round 1"
+    )
+    node, first, second = simulation.nodes[3], [1] * PROBE_COUNT, [2] * PROBE_COUNT
+    backup = node.storage.copy_contents()
+    assert wait_for_answer(simulation, 3, first, round_number=2) is VoteState.ACKNOWLEDGED
+    node.replace_storage(backup)
+    start_peers(simulation, [3])
+
+    assert poll_vote(simulation, 3, second, round_number=2) is VoteState.PENDING
+
+    assert wait_for_answer(simulation, 3, first, round_number=2) is VoteState.ACKNOWLEDGED
+    assert wait_for_answer(simulation, 3, second, round_number=2) is VoteState.ALREADY_VOTED

@@ -112,7 +112,7 @@ class RunningPhone:
             vote.is_sent, self._vote_digest = False, (vote, digest)
             self._request_visit()
         elif stored_digest != digest:
-            if not state.vote_records:  # after a lost disk, the receipt may name this vector
+            if not (is_taken or attempt):  # after a restore, the receipt may name this vector
                 return VoteResult(VoteState.CATCHING_UP)
             return VoteResult(
                 VoteState.ACKNOWLEDGED if attempt else VoteState.ALREADY_VOTED, attempt
