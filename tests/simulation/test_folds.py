@@ -247,6 +247,23 @@ def test_open_fold_outlives_a_checkpoint_and_an_abort_that_keeps_its_batch(is_ab
     assert list_sums(simulation) == [(1, 1)]
 
 
+def test_fold_of_the_open_round_ends_with_the_final():
+    simulation = start_fleet()
+    add_batch(simulation, PHONES[:3])
+    height, writes = simulation.chain.epoch.height - 1, record_messages(simulation, StoreBlob)
+    simulation.network.lost_types.add(StoreBlob)
+    demand_open_sum(simulation, 5)
+    blob_hashes = {message.blob_hash for message in writes}
+    run_round(simulation, [*SERVERS, *PHONES[3:]])
+    writes.clear()
+    results = record_messages(simulation, TaskResult)
+    simulation.network.lost_types.clear()
+    wait_for_sum(simulation, 1, 2)
+
+    assert blob_hashes and not blob_hashes <= {message.blob_hash for message in writes}
+    assert height not in {result.subject_height for result in results}
+
+
 def test_tallies_of_an_open_round_reach_only_their_consumers():
     simulation = start_fleet()
     add_batch(simulation, PHONES[:1])

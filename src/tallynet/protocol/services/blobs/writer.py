@@ -39,6 +39,7 @@ class _Write:
     is_manifest: bool
     is_delegated: bool = False  # by another peer
     expiry: float = 0.0
+    demand_height: int = 0  # a decision can end the fold
     fragments: dict[int, bytes] = field(default_factory=dict)  # until enough keepers have theirs
     receipts: dict[int, BlobReceipt] = field(default_factory=dict)  # the last of each server
     # The heights at which enough keepers, and all of them, were found to have their shares.
@@ -75,8 +76,10 @@ class BlobWriter:
             request = PendingRequest(self._detector)
             write = _Write(round_number, data, hash_blob(data), request, is_manifest)
             self._writes[round_number, data] = write
-            self._clock.schedule_check(self._clock.now)
         write.expiry = self._clock.now + self._timing.demand_lease_seconds
+        if write.demand_height != self._history.height:
+            write.demand_height = self._history.height
+            self._clock.schedule_check(self._clock.now)
         if write.stored_height != self._history.height:
             self._clock.schedule_tick()
         return write.stored_height == self._history.height
@@ -108,7 +111,7 @@ class BlobWriter:
         writes = [
             write
             for write in self._writes.values()
-            if now < write.expiry and write.complete_height != epoch.height
+            if now < write.expiry and write.demand_height == epoch.height != write.complete_height
         ]
         # The open round cannot end before it has the sum of a recovered batch.
         awaited_round = epoch.round_number if epoch.ledger.has_recovered_batch else None

@@ -10,6 +10,7 @@ closes its cell, and so run while that entry commits. Each output names its vote
 the proposer takes only labels whose checksum is that of the committed closed sets.
 """
 
+import math
 from random import Random
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -110,10 +111,14 @@ class TaskRunner:
         self._work.cancel_steps()
 
     def handle_new_height(self) -> None:
-        """A decision can change the keepers, so each blob of a fold must be confirmed again."""
+        """A decision can change the keepers, so each blob of a fold must be confirmed again.
+
+        It can also end the fold, so that waits for a request at the new height.
+        """
         for key, job in list(self._jobs.items()):
             if job.kind is TaskKind.STORE:
                 job.output, job.unstored_blobs = None, job.blobs
+                job.subscribers, job.demand_expiry = {}, -math.inf
             elif job.kind is TaskKind.MANIFEST:
                 job.output, job.subscribers = None, {}
                 self._table.remove_job(key)
