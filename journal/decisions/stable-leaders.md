@@ -1,6 +1,6 @@
 # Stable leaders with a pre-vote
 
-All figures are simulated.
+Figures are simulated, unless they name real peers.
 
 ## Problem
 
@@ -110,4 +110,7 @@ On 120 real peers of a busy machine, one run with kills passed its checks, in 3.
 
 - A cell's fourth and later candidates are never elected, since outbound-only voters stay connected to the first three. They lead after a suspicion, as before.
 - A backup still admits votes in ballots of its own. Forwarding its requests through an elector would end those duels too.
-- The heartbeat root is the first reachable candidate, not the incumbent.
+- The heartbeat root is the first reachable candidate, not the incumbent. While they differ, an idle peer's status can lack the proposer's reason for a missing quorum.
+- A voter that returns from a long outage may still suspect the leader, and ask a backup. In one run it reached the leader after 9.4 s, although the backup's pre-vote had found it
+  within 0.1 s. A refused candidate could name the leader to its requesters, as it names an incumbent.
+- `RoleRequests`, `BlockedProposers` and the predecessor's timeout remain, for the backups of partial links.
