@@ -39,7 +39,9 @@ The curve is flat from there, so the code has 24 data fragments. These keeper co
 - **A share is one file**, however many fragments it has. Otherwise 24 data fragments would have tripled the fsyncs of small networks.
 
 `keyboard` at 1,000 peers has 144 parts. It now sends about 13 KB for the stored tally (simulated: 10.6 of shares, 0.5 of receipts, and by calculation 2.5 to join the parts), where it sent 31 KB.
-That is 16% of the release's whole upload. On 300 real peers, the shares of `live_fleet` were 0.09 to 0.12 V of the mean peer's upload.
+That is 16% of the release's whole upload.
+
+One traced run of the earlier code on 1,000 real peers agrees with the simulator: 0.22 V of shares and replies for the mean peer, and 13 V for the worst. The new code has not run at that size. On 300 real peers, the shares of `live_fleet` were 0.09 to 0.12 V of the mean peer's upload.
 
 ## One group whose size follows the loss
 
