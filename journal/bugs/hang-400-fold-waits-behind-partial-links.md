@@ -44,3 +44,9 @@ The status said that too few peers could vouch for their disks. It now names the
 
 Seed 2500329 on `cd69f93` waits in the same state, for four of six remaining servers, of which two are stopped. But there a fourth one runs: peer 6 stays at height 4 of 8 for
 300 s, and reports that it reaches nobody. Why it does not catch up was not traced, and may be a separate bug. Both seeds run differently since later changes.
+
+## Still open: a connected quorum with few servers
+
+In `test_voters_leave_a_server_that_receives_only_small_packets_and_has_no_quorum`, the quorum has 2 of the 6 servers. If an abort comes after a vote is admitted, that vote is recovered, and the `Final` waits
+for a sum that needs 4 servers. The test's seed passes, but has failed on several commits, and 1 of 12 seeds stalls today (`start_network(seed=3)`). A running voter could vote again instead of being
+recovered; that changes the ledger's rules, and was not tried.
