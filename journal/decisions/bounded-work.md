@@ -60,4 +60,4 @@ Real servers on one busy machine, over loopback. 24,005 phones, the quorum, sent
 | Iterations of the event loop above 100 ms of CPU time | 46, the longest 273 ms (second run) | 50, the longest 283 ms |
 
 Memory grows on the executors, more slowly than the votes; its cause was not profiled. Most long iterations are many short events together, such as the signatures of confirmations:
-nothing limits how many one iteration takes. The single call above 100 ms is the count of one streamed increment of about 1,000 small votes.
+nothing limits how many one iteration takes. The single call above 100 ms was the count of one streamed increment of about 1,000 small votes, which has been bounded since.
