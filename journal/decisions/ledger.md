@@ -83,8 +83,9 @@ The deleted tunnels have a [cost](split-servers.md).
 
 - A proposer with partial links that cannot store the manifest of a recovered round is not replaced.
 - Memory and the event loop miss their targets at 40,000 phones; see [the measurements](bounded-work.md#measured-at-40000-phones).
+- A `Final` does not wait for the released votes of a server that returns after its last poll. It lists that poll's responders as reachable then, so the server counts as absent (seed 5200003; no directed test).
 
 ## The recovery checker can report a documented limit
 
 `RecoveryChecker` takes a `Final`'s reachable peers as those that the polls reached, but that list comes from the cells. In seed 134 on `e5738078`, a returned holder reached its cell's leader, and neither the
-proposer nor its relay, so no poll could ask it. The guarantees count such a holder as down. The seed runs differently now, and the checker is unchanged.
+proposer nor its relay, so no poll could ask it. The guarantees count such a holder as down. The seed runs differently now, and the checker is unchanged. Since then, such a `Final` lists the poll's responders.

@@ -57,4 +57,4 @@ those that a count needs.
 
 - Under a partial link, two proposers take turns, and each `Final` omits the other side. Renewals alternated, and each reset the other's backoff. Now only a `Final` that lists both sides resets it.
 - A proposer that misses a server which the cells reach waits two job timeouts before it closes running cells for a final round's sum: that server would finish the checkpoint without the sum.
-- A sum that a decision omits because keepers have restarted is stored again, and recorded without a second delay. Keeping each round's deadline across all decisions was rejected: with two proposers, empty checkpoints could then starve the round.
+- A sum that a decision omits because keepers have restarted is stored again, and recorded without a second delay. Another proposer infers that only for the round's first decision. Keeping each round's deadline across all decisions was rejected: with two proposers, empty checkpoints could then starve the round.

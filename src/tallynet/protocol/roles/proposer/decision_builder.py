@@ -130,7 +130,7 @@ class DecisionBuilder:
             outcome, labels = result
             # The cells' reports are newer than phase 1. But a quorum will accept this decision, so
             # reports that leave less are wrong, and would give the next layout too few holders.
-            if self._supervisor.is_quorum_reachable:
+            if self._supervisor.is_quorum_reachable and not self._has_unpolled_server():
                 reachable = self._supervisor.reachable
         elif self.is_poll_complete and epoch.height == BOOTSTRAP_HEIGHT:
             outcome = self._aborts.build_bootstrap(reachable)
@@ -189,6 +189,12 @@ class DecisionBuilder:
         is_polled = self.is_poll_complete and self._scan.is_complete
         is_polled &= self._scan.pass_time >= self._supervisor.closing_time
         return is_polled and not (ledger.has_recovered_batch or self._has_recoverable_votes())
+
+    def _has_unpolled_server(self) -> bool:
+        """Return whether the cells report a server whose released votes no poll has listed."""
+        if not self._epoch.ledger.released or self._silent is None:
+            return False
+        return bool(self._silent & self._supervisor.reachable & self._epoch.registry.servers)
 
     def _has_recoverable_votes(self) -> bool:
         voters = self._released.find_recoverable_voters(self._evidence.inventory)

@@ -103,9 +103,19 @@ class FoldDriver:
             return
         for number in self._select_rounds() if self._check_start() else ():
             if self._run_fold(history.get_last_height(number), self._is_overdue(number)):
-                has_waited = self._omission_height == history.height - 1
-                delay = 0 if has_waited else self._timing.checkpoint_delay_seconds
+                delay = 0 if self._has_waited(number) else self._timing.checkpoint_delay_seconds
                 self._recording_time = min(self._recording_time, self._clock.now + delay)
+
+    def _has_waited(self, round_number: int) -> bool:
+        """Return whether the last decision was due to record the round's sum, and has omitted it.
+
+        Of another proposer's checkpoints only the first counts, or empty ones could starve a round.
+        """
+        history, delay = self._history, self._timing.checkpoint_delay_seconds
+        if self._omission_height == history.height - 1:
+            return True
+        is_late = self._height_time >= self._blobs.gate.get_final_time(round_number) + delay
+        return is_late and history.height == history.epoch.round_height + 1
 
     def _check_start(self) -> bool:
         """Even the proposer's poll would compete with the labels of the last decision."""
