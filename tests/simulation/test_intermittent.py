@@ -146,3 +146,19 @@ def test_restored_phone_does_not_refuse_its_counted_vector_while_another_is_pend
 
     assert wait_for_answer(simulation, 3, first, round_number=2) is VoteState.ACKNOWLEDGED
     assert wait_for_answer(simulation, 3, second, round_number=2) is VoteState.ALREADY_VOTED
+
+
+def test_acknowledged_vote_stays_admitted_while_the_phone_learns_the_decision():
+    simulation = start_sleeping_fleet()
+    phone, states = PHONES[0], set()
+    start_peers(simulation, [phone])
+    admit_votes(simulation, [*ALWAYS_ON, phone])
+    running_phone = simulation.nodes[phone].process.peer.phone
+    simulation.hooks.on_send.append(lambda *_: states.add(running_phone.vote_state))
+
+    visit_in_turn(simulation, range(phone + 1, QUORUM))
+    simulation.wait_until(
+        lambda: running_phone.state.is_confirmed, TIMEOUT_SECONDS, "the confirmation"
+    )
+
+    assert states == {"admitted"}

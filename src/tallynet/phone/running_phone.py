@@ -81,8 +81,9 @@ class RunningPhone:
     def vote_state(self) -> Literal["none", "pending", "admitted"]:
         """Of the round after the last final one."""
         record = self.state.vote_records.get(self.state.last_final_round + 1, VoteRecord())
-        if self.state.decided_result is not None:
-            return "admitted" if record.is_counted else "none"
+        if (result := self.state.decided_result) is not None:
+            has_receipt = result.statement.attempt in record.attempts.values()
+            return "admitted" if has_receipt or record.is_counted else "none"
         if max(record.attempts.values(), default=0) >= self._attempt:
             return "admitted"
         return "none" if self.state.vote is None else "pending"
