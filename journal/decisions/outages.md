@@ -62,3 +62,5 @@ Nor did any in a run of 400 with kills, which a load of 135 slowed to twice its 
 - `mass_dropout` misses its targets of 8, 12 and 5 s. At 300 simulated peers (seed 1), it now takes 8.8, 11.2 and 5.7 s if the peers are killed, and 12.3, 12.8 and 5.7 s if they are silent. Seed 2, which loses its first
   three proposers, takes about 11, 18 and 9 s if silent. Round 3 has no fault: 3.2 s are the upload of 94 KB at 256 kbit/s, 1.1 s the admission, and 1.3 s the labels. In round 1 the restores take 2.7 s, of which
   half is a tail behind the queues of 1 Mbit/s holders.
+- At 1,000 real peers on 32 idle cores, killed peers cost 15.1, 19.5 and 7.6 s on `34f7dc04`, against 16.2, 18.4 and 8.8 s on `df05d123` (one traced run each), and 13, 26 and 8 s in the release. The rounds use 175, 224 and
+  103 s of CPU time, which is 3 to 7 s of all cores, and the restores take 4 to 5 s. Kills start no outage, so the next gain there is the CPU time of the burst and of the restores. Silent peers were not timed at that size.
