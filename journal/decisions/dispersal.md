@@ -128,3 +128,16 @@ The rest is not the upload, which left after 0.5 s: the voter addressed a backup
 
 After a healed partition, a leader still asks for missing fragments 4 s after it could: 2 s in which holders may return, and 2 s after the last receipt.
 Returned holders need only their own fragments, so that request could leave at once. That is not built.
+
+## A stretched burst costs more
+
+At 1,000 real peers on 32 cores, `keyboard` took 140 to 160 ms of CPU time a peer and 4.5 to 5.5 s (one run, with revisions and shares but before the compact form).
+With 160 to 200 peers on 4 busy cores, a round of 3.4 s had 190 packets and 90 ms a peer, and one of 7 to 10 s had 415 to 625 packets and 150 to 230 ms.
+The probable cause, from the code and not from a trace, is that fixed times decide what a burst is. After 0.8 s delegates stop batching, after 1.3 s standbys get copies,
+after 2.3 s votes are offloaded, and after 4 s late voters send bases. Each adds CPU time to a machine that lacks it.
+
+Extending the first three by 12 times the process's lag, up to 2 s, was built and **not kept, since no gain could be shown**. Rounds 2 to 4 took 8.8, 5.8 and 4.3 s with it,
+and 6.5, 7.4, 5.8, 4.7, 10.6 and 3.9 s in two runs without; other work shared those cores. A first comparison seemed to show 30% less, but its patch had not applied: that is the noise.
+It needs an idle machine. A burst could also be defined by the share of the cell that has announced a vote, which only the leader knows.
+
+Offloading has not been timed at 1,000 real peers either. In a calm round of 400 real peers, helpers sent 147 of 193 offloaded votes, the delegate 44, and both 2.

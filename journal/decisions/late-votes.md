@@ -68,3 +68,16 @@ Simulated: `live_fleet` with 333 peers, which form one cell like each of the thr
 
 The round of 2.9 s waited for the leader's stall timeout, and led to the hedge. The first version probed the standby before the upload, as other voters do. Frames are
 sent by peer in the order of their first message, so the second copy then left first. A test found that.
+
+## On real processes
+
+`live_fleet` at 1,000 peers on 32 idle cores, seed 21, rounds 2 to 5, one traced run each. The later build has revisions, notices, shares and trailers, but not yet the hedge.
+It also has other changes to the tally and the relays, so only the stages up to the close are this entry's.
+
+| s after the last submit | before | after |
+| --- | --- | --- |
+| 90% of the last uploads have arrived | 0.18 to 0.43 | 0.16 to 0.22 |
+| the last cell has closed | 0.90 to 1.41 | 0.59 to 0.64 |
+
+What remains above the roofline is two commits of 25 to 55 ms on busy holders, and lost fragments in a cell whose silent holders have used up the spare twelfth.
+A voter that has restarted in the round also waits one round trip for `SlotFree`.
