@@ -24,4 +24,12 @@ each from one holder ([background work](../decisions/background-work.md)). Chunk
 
 ## Test
 
-Both cases of that test pass with the limit of 90 s. `test_fold_and_repair_queue_under_a_second_on_a_thin_link` in `tests/simulation/test_background_work.py` checks the queue itself.
+Both cases of that test, now `test_round_outlasts_a_long_recovery`, passed with the limit of 90 s when the fix landed. `test_fold_and_repair_queue_under_a_second_on_a_thin_link` in `tests/simulation/test_background_work.py` checks the queue itself.
+
+## Still open
+
+The case with 3 servers fails again on `dae50440`, and is a strict expected failure with its limits unchanged. The cause is not the fold: it also fails with the folds of final rounds switched off.
+After the Final, the phones download their labels (19 KB each) from one gateway, whose queue stays at 26 to 36 s. Their requests time out and are repeated while the first answers are still queued,
+so two gateways send about 750 KB of `PhoneAnswer`, over twice the labels' size. The wiped server's poll for its proof of freshness waits in those queues.
+
+The commit that exposed it was not identified. A likely fix, not tried: a gateway paces its label answers by its link, and drops a request whose answer is still pending.

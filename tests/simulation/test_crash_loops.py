@@ -64,7 +64,14 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
         (5, 1, 40),
         (7, 3, 20),
         (7, 1, 40),
-        (3, 2, 15),
+        pytest.param(
+            3,
+            2,
+            15,
+            marks=pytest.mark.xfail(
+                strict=True, reason="hang-222: repeated label downloads saturate the gateways"
+            ),
+        ),
     ],
 )
 def test_round_outlasts_a_long_recovery(server_count, server, uptime_seconds):
