@@ -81,6 +81,9 @@ A successor with less than half of the uplink rate gives the role back at the ne
 - **A returning leader preempted its successor**, since it took its stalled connections for silent electors. After a preemption, an elector counts as silent only after 2 s.
 - **A blocked proposer received the labels with every poll** if it lacked the accepted proposal: 22 V in round 4 at 300 peers. It now names the newest log that it has seen. That round was not run again.
 
+One run of the whole workload on 200 real peers of a shared machine passed its checks. Round 2 had its labels 9.2 s after the heal, the worst peer moved 48 V (in round 3),
+and rounds 1 and 3, which need no heal, took 22 and 36 s; those two were not traced.
+
 The targets of 8 s and 15 V are missed. The 12.5 s are:
 
 | seconds | step |

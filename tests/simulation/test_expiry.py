@@ -61,6 +61,25 @@ def test_absent_phone_expires_and_returns_with_its_index():
     assert run_rounds(simulation, running, ROUND_COUNT + 1) == [[], [], [phone]]
 
 
+def test_first_registration_of_a_round_does_not_wait_for_the_spacing_of_checkpoints():
+    members = [build_member(i, is_intermittent=i >= SERVER_COUNT) for i in range(20)]
+    simulation = start_network(
+        members, FIXED_RATES, expire_after_rounds=ROUND_COUNT, straggler_timeout_seconds=2.0
+    )
+    *running, phone = range(20)
+    simulation.stop_peers([phone])
+    assert run_rounds(simulation, running, ROUND_COUNT + 1)[-1] == [phone]
+    admit_votes(simulation, running[:1])
+
+    simulation.start_peers([phone])
+    submit_votes(simulation, [phone])
+    simulation.wait_until(
+        lambda: get_status(simulation, 0).registered_count == len(members),
+        FIXED_RATES.checkpoint_delay_seconds / 2,
+        "the registration",
+    )
+
+
 def test_no_phone_expires_with_a_setting_of_zero():
     simulation, running, _ = start_with_absent_phones(1, expire_after_rounds=0)
 

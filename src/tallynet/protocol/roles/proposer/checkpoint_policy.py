@@ -115,7 +115,10 @@ class CheckpointPolicy:
             return None
         due_time = self._changes.start_time + delay
         if self._changes.registrations:  # these phones are waiting to vote
-            due_time = min(due_time, self._start_time + self._timing.checkpoint_delay_seconds)
+            # The delay spaces a round's checkpoints. The first one follows none.
+            is_first = self._epoch.height == self._epoch.round_height
+            spacing = 0.0 if is_first else self._timing.checkpoint_delay_seconds
+            due_time = min(due_time, self._start_time + spacing)
         if self._clock.now < due_time:
             return None
         joins, _, plan = self._changes.select_changes(fleet)
