@@ -9,12 +9,15 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [A phone whose address changes](decisions/address-changes.md)
 - [Where a round's time goes after the stalls](decisions/after-the-stalls.md)
 - [Who may send what, and what a read may return](decisions/authorization.md)
+- [Keeping folds and repairs out of the round's way](decisions/background-work.md)
 - [The baseline](decisions/baseline.md)
 - [Blobs, their keepers, and the erasure of votes](decisions/blobs.md)
+- [Work that grew with the votes](decisions/bounded-work.md)
 - [The bridge: which parameters to merge, and how](decisions/bridge.md)
 - [The search for a vote to carry over backs off without limit](decisions/carry-search-backoff.md) (superseded by [the ledger](decisions/ledger.md))
 - [Naming the chain in every message, and hashing stored bytes](decisions/chain-identity.md)
 - [Class names, and the arrays of a learner](decisions/class-names.md)
+- [What the close of the cells waits for](decisions/closing-the-cells.md)
 - [Rosters, and 40,000 peer directories](decisions/cluster-init.md)
 - [How many fragments rebuild a vote](decisions/code-rate.md)
 - [Code structure and dependencies](decisions/code-structure.md)
@@ -28,6 +31,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Getting a vote to its holders](decisions/dispersal.md)
 - [Enrollment keys and rotation](decisions/enrollment-keys.md)
 - [The erasure code](decisions/erasure-code.md)
+- [Phones expire by the reports of a quorum of the gateways](decisions/expiry.md)
 - [Failure detection and retransmission](decisions/failure-detection.md)
 - [Tests that failed at random](decisions/flaky-tests.md)
 - [Adding the batches of a round, and storing the sum](decisions/folds.md)
@@ -42,7 +46,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The independent check of the ledger](decisions/independent-check-of-the-ledger.md)
 - [The independent check](decisions/independent-check.md)
 - [Peers that are usually off](decisions/intermittent-peers.md)
+- [One group of keepers, and what a stored tally costs](decisions/keeper-group.md)
 - [Sending the labels down the tree](decisions/label-delivery.md)
+- [Labels before the next height](decisions/labels-first.md)
+- [The last votes of a round](decisions/late-votes.md)
 - [Latency on real processes](decisions/latency-measurements.md)
 - [What a cell's leader sends and receives](decisions/leader-traffic.md)
 - [When a next-word model abstains](decisions/learning-abstention.md)
@@ -68,9 +75,11 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Memory that grew with each round](decisions/memory-growth.md)
 - [Model checking](decisions/model-checking.md)
 - [Name resolution and dials](decisions/name-resolution.md)
+- [The Noise handshake without `noiseprotocol`](decisions/noise-handshake.md)
 - [One simulator](decisions/one-simulator.md)
 - [Commands, restarts and catch-up](decisions/operation-timings.md)
 - [Operations: the live page, NAT and sleeping phones](decisions/operations.md)
+- [Finding an outage once](decisions/outages.md)
 - [A voter did not use what its own disk has of its vote](decisions/own-vote-on-disk.md)
 - [Partial links at a cell's leader](decisions/partial-links.md)
 - [The Java and the Python phone](decisions/phone-clients.md)
@@ -81,9 +90,11 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Recovery from a mass dropout and from a partition](decisions/recovery.md)
 - [A holder that left a partition moved the fragments of running holders](decisions/redirection-after-a-heal.md)
 - [`Proposer._refuted` never shrinks](decisions/refuted-suspicions.md)
+- [The relay tree: rates, chunks and lost relays](decisions/relay-tree.md)
 - [The proposer's fan-in](decisions/report-tree.md)
 - [A leader that is resumed from a snapshot](decisions/resumed-leader.md)
 - [A second reading of the protocol](decisions/review.md)
+- [An intermittent phone runs no peer](decisions/running-phones.md)
 - [CPU and memory of the runtime](decisions/runtime-cost.md)
 - [From the last vote to the labels, in a large fleet](decisions/scale-decision.md)
 - [40,000 real processes](decisions/scale-real.md)
@@ -97,16 +108,20 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-100: repair paused for round trips, so removals missed the simulator's limit](decisions/slow-removal-on-thin-links.md)
 - [Where a round's time goes](decisions/speed.md)
 - [A server with partial links can end a round without the votes of the others](decisions/split-servers.md)
+- [Stable leaders with a pre-vote](decisions/stable-leaders.md)
 - [A status that is true in an idle network](decisions/status.md)
 - [Damage, lost commits and read errors](decisions/storage-faults.md)
 - [Storage](decisions/storage.md)
-- [Streaming the counts during the voting](decisions/streamed-counts.md)
+- [The encoding of stored tallies](decisions/stored-encoding.md)
+- [Streaming the counts, and counting while the close commits](decisions/streamed-counts.md)
 - [Encoding of partial tallies](decisions/tally-encoding.md)
 - [A participation target above the quorum, and the estimated quorum time](decisions/target-participation.md)
+- [Half of the timeouts, one health record and one request](decisions/timeouts.md)
 - [Transport and process](decisions/transport.md)
 - [Servers keep the connections of phones that vanish silently](decisions/vanished-phones.md)
 - [The cost of a visit](decisions/visits.md)
 - [How long to wait for a silent outbound-only voter](decisions/voter-leases.md)
+- [Votes are folded, not repaired](decisions/votes-are-folded.md)
 - [Checks that had been weakened](decisions/weakened-checks.md)
 
 ## Bugs
@@ -143,6 +158,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-230: a forked child that left `run_cluster` stopped its parent's peers](bugs/api-230-forked-child-stops-the-cluster.md)
 - [api-231: one Ctrl-C did not stop the peers of `run_cluster` in a non-daemon thread](bugs/api-231-ctrl-c-with-a-non-daemon-thread.md)
 - [api-250: the read of a shared body waited for its full size](bugs/api-250-shared-body-waited-for-capacity.md)
+- [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
 - [disk-3: an idle peer did not notice a deleted `state/`](bugs/disk-3-idle-peer-misses-deleted-state.md)
@@ -227,13 +243,15 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-200: each attempt rebuilt and kept the layouts of all earlier ones](bugs/hang-200-layouts-of-aborted-attempts.md)
 - [hang-201: holders reread the fragments of all aborted attempts every 8 s](bugs/hang-201-search-rereads-fragments.md) (superseded by [the ledger](decisions/ledger.md))
 - [hang-220: a late route to a removed server ended a peer](bugs/hang-220-late-route-to-a-removed-server.md) (superseded by [the ledger](decisions/ledger.md))
-- [hang-221: a proposer in a crash loop stalls a round (open)](bugs/hang-221-crash-loop-of-a-proposer.md)
-- [hang-222: a fold delays the catch-up on thin links (open)](bugs/hang-222-fold-delays-the-catch-up.md)
+- [hang-221: a proposer in a crash loop stalls a round](bugs/hang-221-crash-loop-of-a-proposer.md)
+- [hang-222: a fold delays the catch-up on thin links](bugs/hang-222-fold-delays-the-catch-up.md)
 - [hang-300: an outage is measured as a slow link](bugs/hang-300-outage-measured-as-slow-link.md)
 - [hang-310: after a recovery, phones never confirm a decided round again](bugs/hang-310-recovery-loses-confirmations.md)
 - [hang-311: a phone cannot pass the last decided round if its labels are lost](bugs/hang-311-phone-cannot-skip-the-last-lost-labels.md)
 - [hang-320: the transfer monitor read a closed socket](bugs/hang-320-monitor-reads-a-closed-socket.md)
 - [hang-400: with partial links, the fold of a recovered batch never ends](bugs/hang-400-fold-waits-behind-partial-links.md)
+- [hang-500: a peer learned of a decision only from its next heartbeat](bugs/hang-500-decision-waits-for-a-heartbeat.md)
+- [hang-570: a phone could not read a large tally](bugs/hang-570-phone-reads-no-large-tally.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
 - [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)
@@ -421,6 +439,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-240: a server does not fetch lost labels from running phones](bugs/ret-240-lost-labels-not-fetched-from-running-phones.md)
 - [ret-241: discarded rounds return without their tallies](bugs/ret-241-discarded-rounds-return-without-tallies.md)
 - [ret-280: a readable tally was reported as lost](bugs/ret-280-replaced-sum-reported-as-lost.md)
+- [ret-420: a fold of the open round went on after the round's Final](bugs/ret-420-a-void-fold-goes-on.md)
 - [sim-50: two checks of the simulator refused correct runs](bugs/sim-50-two-false-violations.md)
 - [sim-400: a late request for a fold counted as a message without authorization](bugs/sim-400-late-fold-request-counted-as-refused.md)
 - [trust-1: one message from a modified phone forges a round](bugs/trust-1-one-phone-forges-a-round.md)
@@ -450,3 +469,5 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-300: the straggler timeout cuts off a vote that was submitted in time](bugs/vote-300-straggler-timeout-cuts-off-an-upload.md)
 - [vote-310: a stored tally makes a released vote look like the counted one](bugs/vote-310-released-vote-named-as-counted.md)
 - [vote-400: a holder confirmed a fragment that it had erased before its fsync](bugs/vote-400-receipt-for-an-erased-fragment.md)
+- [vote-410: an acknowledged vote was abandoned because its holder had stopped](bugs/vote-410-recovered-vote-abandoned-after-a-stop.md)
+- [vote-570: a wiped phone answered `already_voted` to the vector that was counted](bugs/vote-570-wiped-phone-refuses-its-counted-vector.md)
