@@ -17,9 +17,11 @@ that was silent. Otherwise the vote is abandoned after its third recovery, since
 
 The open round is missing while any holder of a released vote that the chain had listed is silent.
 
+Seed 3679 then showed a second path: a vote counted as corrupt if its voter was the only silent source, although that voter was also one of its two holders. A silent holder now always counts as one.
+
 ## Test
 
-`test_only_holder_stops_during_the_fold` with `is_recovered`.
+`test_only_holder_stops_during_the_fold` with `is_recovered`, and `test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it`.
 
 ## Not covered
 

@@ -62,8 +62,16 @@ def plan_releases(
 
 def _is_unreadable(history: History, ledger: Ledger, loss: Loss, reachable: PeerSet) -> bool:
     """Return whether the fragments are corrupt, so that each inventory would show the vote."""
-    have_all_answered = all(peer == loss.voter for peer in loss.silent_sources)
-    return have_all_answered or _is_recovery_futile(history, ledger, loss, reachable)
+    if all(p == loss.voter and not _is_holder(history, loss, p) for p in loss.silent_sources):
+        return True
+    return _is_recovery_futile(history, ledger, loss, reachable)
+
+
+def _is_holder(history: History, loss: Loss, voter: int) -> bool:
+    if not history.epoch.round_height <= loss.height <= history.height:
+        return False
+    cell = history.load_released_layout(loss.height).get_cell(voter)
+    return cell is not None and voter in cell.rule.members
 
 
 def _is_recovery_futile(history: History, ledger: Ledger, loss: Loss, reachable: PeerSet) -> bool:
