@@ -137,8 +137,7 @@ def test_straggler_timeout_survives_a_checkpoint():
     assert simulation.scheduler.now < start_time + 70
 
 
-@pytest.mark.parametrize("has_disk", [True, False])
-def test_listed_voter_that_missed_its_admission_is_answered_from_the_ledger(has_disk):
+def restart_voter_that_missed_its_admission(has_disk):
     simulation, _, (phone, *_) = start_fleet(7, 14)
 
     def lose_admissions(_, destination, frame):
@@ -152,6 +151,23 @@ def test_listed_voter_that_missed_its_admission_is_answered_from_the_ledger(has_
     if not has_disk:
         simulation.wipe_peer(phone)
     start_peers(simulation, [phone])
+    return simulation, phone
+
+
+WIPED_PHONE_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="api-600: a wiped phone reports no vote"
+)
+
+
+@pytest.mark.parametrize("has_disk", [True, pytest.param(False, marks=WIPED_PHONE_MARK)])
+def test_ready_voter_that_missed_its_admission_reports_it(has_disk):
+    simulation, phone = restart_voter_that_missed_its_admission(has_disk)
+    assert get_status(simulation, phone).vote == "admitted"
+
+
+@pytest.mark.parametrize("has_disk", [True, False])
+def test_listed_voter_that_missed_its_admission_is_answered_from_the_ledger(has_disk):
+    simulation, phone = restart_voter_that_missed_its_admission(has_disk)
 
     vote, _ = simulation.clients[phone].votes[1]
     assert wait_for_answer(simulation, phone, vote.vector) is VoteState.ACKNOWLEDGED

@@ -347,17 +347,42 @@ def test_round_becomes_final_while_the_root_reaches_only_outbound_only_phones(
     simulation.wait_until(lambda: list_final_rounds(simulation) == {1}, TIMEOUT_SECONDS, "round 1")
 
 
-@pytest.mark.parametrize(("server_count", "cut_count"), [(3, 1), (4, 2), (5, 2), (6, 1)])
-@pytest.mark.parametrize("step", [1, -1])
-def test_servers_that_reach_only_phones_learn_that_a_round_is_final(server_count, cut_count, step):
-    """hang-131"""
-    simulation, _, intermittent = start_mixed_fleet(server_count, 6, 1)
-    if server_count - cut_count < simulation.chain.keyring.server_lists[0].content.quorum:
-        simulation.stop_peers(intermittent)  # no gateway can collect a certificate for it
+def decide_round_with_split_servers(server_count, cut_count, step):
+    """Return the simulation and its intermittent phone."""
+    simulation, _, (phone,) = start_mixed_fleet(server_count, 6, 1)
     servers = list_proposers(simulation)[::step]
     cut_both_ways(simulation, servers[:cut_count], servers[cut_count:])
     submit_votes(simulation, simulation.nodes)
     simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS)
+    return simulation, phone
+
+
+@pytest.mark.parametrize(("server_count", "cut_count"), [(3, 1), (4, 2), (5, 2), (6, 1)])
+@pytest.mark.parametrize("step", [1, -1])
+def test_servers_that_reach_only_phones_learn_that_a_round_is_final(server_count, cut_count, step):
+    """hang-131"""
+    simulation, phone = decide_round_with_split_servers(server_count, cut_count, step)
+    peers = set(simulation.nodes) - {phone}
+
+    simulation.wait_until(
+        lambda: {get_status(simulation, peer).last_final_round for peer in peers} == {1},
+        TIMEOUT_SECONDS,
+        "round 1",
+    )
+
+
+SPLIT_GATEWAYS_MARK = pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="hang-600: no gateway can collect a certificate"
+)
+
+
+@pytest.mark.parametrize(
+    ("server_count", "cut_count"),
+    [(3, 1), (6, 1), *(pytest.param(count, 2, marks=SPLIT_GATEWAYS_MARK) for count in (4, 5))],
+)
+@pytest.mark.parametrize("step", [1, -1])
+def test_phone_of_split_servers_learns_that_a_round_is_final(server_count, cut_count, step):
+    simulation, _ = decide_round_with_split_servers(server_count, cut_count, step)
 
     simulation.wait_until(lambda: list_final_rounds(simulation) == {1}, TIMEOUT_SECONDS, "round 1")
 

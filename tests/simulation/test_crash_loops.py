@@ -6,6 +6,7 @@ from tallynet.protocol.genesis import Settings
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
+from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -69,7 +70,9 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
             2,
             15,
             marks=pytest.mark.xfail(
-                strict=True, reason="hang-222: repeated label downloads saturate the gateways"
+                strict=True,
+                raises=ViolationError,
+                reason="hang-222: repeated label downloads saturate the gateways",
             ),
         ),
     ],

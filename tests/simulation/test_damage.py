@@ -3,9 +3,7 @@
 import pytest
 
 from tallynet.protocol.interface import Key, Table
-from tallynet.simulation.margins import wait_for_shares
 from tests.simulation.support import (
-    TIMEOUT_SECONDS,
     get_status,
     run_round,
     start_network,
@@ -34,9 +32,7 @@ def test_network_continues_although_no_peer_can_decode_the_last_labels():
     start_peers(simulation, range(5))
     assert run_round(simulation, range(5)).decision.attempt == 1
     simulation.scheduler.advance_time(10)
-    labels = [simulation.nodes[peer].process.peer._labels for peer in range(5)]
-    assert {store.find_missing_round() for store in labels} == {None}
-    wait_for_shares(simulation, TIMEOUT_SECONDS)  # their disks may be old, so folds come first
+    assert {get_status(simulation, peer).first_missing_round for peer in range(5)} == {None}
 
 
 @pytest.mark.parametrize("lost_round", [2, 3])

@@ -13,6 +13,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     count_sent_messages,
     get_status,
+    join_peers,
     run_round,
     start_network,
     start_peers,
@@ -234,3 +235,27 @@ def test_wiped_server_fetches_no_chain_from_an_intermittent_phone():
 
     simulation.start_peers([1, 2])
     simulation.wait_for_catch_up(range(4), TIMEOUT_SECONDS)
+
+
+def test_conflict_with_unregistered_servers_is_reported_and_prevents_a_recovery():
+    simulation = start_network(3)
+    simulation.scheduler.advance_time(3)
+    node, old_storage = simulation.nodes[0], simulation.nodes[0].storage.copy_contents()
+    join_peers(simulation, 2)
+    simulation.stop_peers(range(3))
+    node.storage = old_storage
+    node.contacts = {index: simulation.nodes[index].member for index in (3, 4)}
+    process = start_diverged_process(simulation, 0)
+    plan = RecoveryPlan(PeerSet.from_indices([1, 2]), (), ())
+
+    simulation.scheduler.advance_time(60)
+
+    status = process.peer.requests.get_status()
+    assert (status.cause, status.conflicting_peers) == ("diverged", [3, 4])
+    assert "runs on peers 3, 4" in process.call_peer(process.peer.submit_recovery, plan)
+    assert {get_status(simulation, index).cause for index in (3, 4)} == {"no_quorum"}
+
+    simulation.stop_peers([3, 4])
+    simulation.scheduler.advance_time(30)
+    assert process.peer.requests.get_status().cause == "no_quorum"
+    assert process.call_peer(process.peer.submit_recovery, plan) == ""

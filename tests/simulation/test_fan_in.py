@@ -53,8 +53,7 @@ def test_no_server_polls_others_for_a_round_from_an_outage(unrecorded_sums):
     )
     simulation.scheduler.advance_time(10)
     assert max(map(len, recipients.values())) <= 12
-    if all(get_status(simulation, peer).first_missing_round != 1 for peer in range(56)):
-        check_margins(simulation)
+    check_margins(simulation)
     unrecorded_sums()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     check_margins(simulation)

@@ -74,8 +74,9 @@ def test_unrequested_history_is_not_adopted(sender):
     assert peer.last_decided_round == 0
 
 
-def test_history_is_not_requested_from_a_phone_that_announces_it():
-    (simulation, peer), sender = start_fleet(), PHONE
+@pytest.mark.parametrize("sender", [PHONE, 99], ids=["phone", "unregistered"])
+def test_history_is_not_requested_from_a_phone_that_announces_it(sender):
+    simulation, peer = start_fleet()
     counts, page = count_sent_messages(simulation), build_false_history(peer)
     for _ in range(20):
         deliver_message(simulation, sender, 0, Ping(page.height))

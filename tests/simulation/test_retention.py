@@ -100,10 +100,7 @@ def test_status_names_the_first_round_whose_labels_are_missing():
     for _ in range(12):
         run_round(simulation, range(5))
     simulation.wipe_peer(0)
-    simulation.start_peers([0])
-    simulation.wait_until(
-        lambda: get_status(simulation, 0).last_final_round == 12, TIMEOUT_SECONDS, "the decisions"
-    )
+    start_peers(simulation, [0])
     assert 1 <= get_status(simulation, 0).first_missing_round < 12
 
     simulation.wait_for_catch_up([0], TIMEOUT_SECONDS)
