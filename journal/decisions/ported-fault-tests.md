@@ -66,3 +66,44 @@ The other verdicts rest on reading alone. The keyboard's rewritten tests of held
 | `test_large_messages`, `test_many_aborts`, `test_failover`, `test_acceptor`, `test_placement`, six seeded bugs | They follow renamed code. |
 | `test_bare_quorum` | It skips phases that it never reached as an expected failure. |
 | The check that a fault-free seed refuses no message | A tally message from a peer at a lower height is still dropped, but no longer counted. |
+
+## The second review: `21367db` to `325bd4a9`
+
+Folds replaced the vote repair, leaders became stable, and phones moved to the gateways. Another model, which had written none of that, read the changes of the simulator, the harness and the existing fault tests.
+It ran the earlier form of eleven tests against the new code. It did not repeat steps 3 and 4 of the method, so a test that needed no edit may have lost its fault unnoticed. New tests and `spec/` were not reviewed.
+
+### Run in their earlier form
+
+| test | what the port did | result |
+| --- | --- | --- |
+| `test_confirmations::test_servers_that_reach_only_phones…` | Stopped the phone in four of eight cases | They fail with it: [hang-600](../bugs/hang-600-phone-of-split-gateways.md). The phone runs again; the other peers pass, and the phone's four cases are expected failures. |
+| `test_checkpoints::test_listed_voter_that_missed…` | Read the status only after a second submit | It fails for a wiped phone: [api-600](../bugs/api-600-wiped-phone-reports-no-vote.md), an expected failure. |
+| `test_divergence::test_conflict_with_unregistered_servers…` | Deleted, although its mechanism remains | Restored; it passes. |
+| `test_modified_phone::test_history_is_not_requested…` | Dropped the unregistered sender | Restored; it passes. |
+| `test_damage::…decode_the_last_labels` | 90 s more for `first_missing_round` | Restored to 10 s; it passes. |
+| `test_retention::test_status_names_the_first_round…` | Read the status earlier | Restored; it passes. |
+| `test_crash_loops::…long_recovery[3-2-15]` | Its expected failure accepted any exception, also a round over its limit | It accepts only `ViolationError` again. |
+| `test_fan_in::test_no_server_polls_others…` | Checked the margin only if no peer reported the round | No peer reports it, so the check is now unconditional. The earlier premise, a missing round, no longer occurs here. |
+| `test_codec_reset::test_rounds_after_a_reset…` | Waits 90 s for `first_missing_round`, which was null at once | The earlier form fails. Accepted as weaker: the changelog states the delay after a restart. |
+| `test_split_servers::test_partly_connected_holder…` | Cuts two peers fewer | Accepted: its phones are now acceptors, and the earlier cut leaves 11 where a decision needs 13. |
+| `test_divergence::…although_a_phone_calls_first` | No cut of 30 s for the outbound-only peer | Accepted: the intermittent phone keeps both cuts. With 30 s, a wiped server fetches a diverged outbound-only peer's chain before it is ready, and the simulator reports `one_decision`. It does so on `21367db` too. |
+
+### Only read: weaker, and accepted
+
+| tests or check | what is weaker |
+| --- | --- |
+| `margins.py`, `test_blobs`, `test_blob_transfer` | Above 32 servers, a blob needs 40% of its keepers instead of a quarter, as the guarantees state. The check takes the number of keepers from the product; `test_blobs` bounds the risk independently. |
+| `promises.py`, `invariants.py`, `faults.py` | A phone is exempt from the checks that its vote is on its disk and that it is ready only at the chain's height, and is never diverged. It stores no decisions; the results that it stores are checked. |
+| `bounds.py`, `offline_voters.py` | Progress with phones is required only with a quorum of the listed gateways, so no seed finds hang-600. Required servers are restarted one wait earlier. |
+| `budgets.py` | A checkpoint that only changes the registered phones is no interruption, so their number has no budget. |
+| `transport.py` | A lost last packet of a frame with a trailer costs one more delay instead of the retransmission timeout. The measurement behind it was not repeated. |
+| `test_lost_servers`, `test_surviving_server`, `test_resumption`, `test_repeated_votes` and the other tests with an outbound-only peer for a phone | Phones restore nothing, as the changelog states. Two tests of `test_lost_servers` have other fleet sizes, and one of `test_surviving_server` no longer checks the reported obstacle. |
+| `test_maintenance`, `test_folds`, `test_unfolded_rounds` | A restore or an unproven restart may cost a checkpoint, and a removal always waits for the fold. Two tests read a wiped server's own status, or its proof, where they observed another peer or its first request. |
+| `test_lost_rounds`, `test_missing_round` | They withhold or damage the sum too, since it would restore the labels. |
+
+With the earlier `transport.py` timeout and `budgets.py` rule, the 22 seeds that finished in 55 s passed. That is too few to judge either change.
+
+### Only read: the same fault and promise
+
+The other ports follow renamed code or a replaced mechanism: the harness's checks, `chain.py`, `deletion_checker.py`, `test_streamed_counts`, `test_hedges`, `test_duels`, `test_failover`, `test_removals`,
+`test_membership`, `test_silent_servers`, `test_vote_margin` (was `test_repairers`), `test_authorization` and the seeded bugs. The deleted tests of the vote repair and of a phone's protocol messages went with their mechanisms.
