@@ -165,6 +165,38 @@ def test_phone_refuses_a_forged_record(tmp_path, free_ports, monkeypatch, forged
         run_command("cluster", "stop", directory)
 
 
+def test_phone_passes_on_no_404_of_a_gateway_that_lacks_its_round(
+    tmp_path, free_ports, monkeypatch
+):
+    create_network(tmp_path, free_ports, 2, 3)
+    cluster = load_cluster(directory := tmp_path / "network")
+    read_target, stale_urls = reads.read_target, []
+
+    async def read_from_stale_gateway(target, session, url, *arguments):
+        """The first gateway that is asked has no round."""
+        response = await read_target(target, session, url, *arguments)
+        stale_urls.append(url)
+        return response._replace(status=404, body=b"{}") if url == stale_urls[0] else response
+
+    try:
+        run_command("cluster", "start", directory, "--peer=0", "--peer=1")
+        with EmbeddedPeer(directory / "peers/0002") as phone:
+            submit_votes({2: phone.client}, 1)
+            submit_votes(create_clients(cluster.select_peers([0, 1])), 1)
+            height = phone.client.get_record(1, HANG_TIMEOUT_SECONDS).height
+            monkeypatch.setattr(reads, "read_target", read_from_stale_gateway)
+
+            tally = phone.client.get_tally(1, timeout=HANG_TIMEOUT_SECONDS)
+            assert len(set(stale_urls)) == 2
+            stale_urls.clear()
+            decision = phone.client.get_decision(height)
+
+        assert tally.voter_count == 3
+        assert decision == cluster.peers[0].create_client().get_decision(height)
+    finally:
+        run_command("cluster", "stop", directory)
+
+
 def test_handshake_refuses_a_phone_that_sends_no_signing_key(tmp_path, free_ports):
     create_network(tmp_path, free_ports, 1, 2)
     directory = tmp_path / "network"

@@ -127,7 +127,7 @@ def test_wiped_phone_does_not_refuse_its_counted_vector_while_another_is_pending
     assert poll_vote(simulation, 3, second) is VoteState.PENDING
 
     assert wait_for_answer(simulation, 3, first) is VoteState.ACKNOWLEDGED
-    assert wait_for_answer(simulation, 3, second) is VoteState.ALREADY_VOTED
+    assert poll_vote(simulation, 3, second) is VoteState.PENDING  # vote-571
 
 
 def test_restored_phone_does_not_refuse_its_counted_vector_while_another_is_pending():
@@ -145,7 +145,7 @@ def test_restored_phone_does_not_refuse_its_counted_vector_while_another_is_pend
     assert poll_vote(simulation, 3, second, round_number=2) is VoteState.PENDING
 
     assert wait_for_answer(simulation, 3, first, round_number=2) is VoteState.ACKNOWLEDGED
-    assert wait_for_answer(simulation, 3, second, round_number=2) is VoteState.ALREADY_VOTED
+    assert poll_vote(simulation, 3, second, round_number=2) is VoteState.PENDING  # vote-571
 
 
 def test_acknowledged_vote_stays_admitted_while_the_phone_learns_the_decision():

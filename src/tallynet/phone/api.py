@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from tallynet.phone.hosts import EventLoopHost
 from tallynet.phone.interface import FinalLabels, RefusedError
-from tallynet.phone.reads import read_record, read_target
+from tallynet.phone.reads import read_record, read_result, read_target
 from tallynet.phone.running_phone import RunningPhone
 from tallynet.phone.session import Session
 from tallynet.phone.status import adapt_status, build_offline_status
@@ -246,7 +246,7 @@ class PhoneRoutes:
     async def _get_tally(self, request: Request) -> Response:
         parse_row_range(request, self._settings.probe_count)
         _, seconds = await self._require_final_round(request)
-        read_tally = partial(read_target, _format_target(request))
+        read_tally = partial(read_result, _format_target(request))
         return await self._try_servers(
             read_tally, max(seconds, MINIMUM_READ_SECONDS), "unavailable"
         )
@@ -262,7 +262,7 @@ class PhoneRoutes:
 
     async def _pass_request(self, request: Request) -> Response:
         await self._wait_until_final(0, parse_timeout(request))
-        read = partial(read_target, _format_target(request))
+        read = partial(read_result, _format_target(request))
         return await self._try_servers(read, MINIMUM_READ_SECONDS)
 
     async def _try_servers(

@@ -31,6 +31,15 @@ async def read_target(
     return Response(content, head.content_type, head.status_code)
 
 
+async def read_result(target: str, session: Session, url: str) -> Response:
+    """Like `read_target`, but a 404 counts only from a server that has this phone's final round."""
+    response = await read_target(target, session, url)
+    if response.status == 404 and session.state.last_final_round:
+        await read_record(session.state.last_final_round, session, url)
+        return await read_target(target, session, url)  # the server may just have caught up
+    return response
+
+
 async def read_record(round_number: int, session: Session, url: str) -> Response:
     """A record is final exactly if its round is so on this phone, and is then checked."""
     response = await read_target(f"/v1/rounds/{round_number}", session, url)

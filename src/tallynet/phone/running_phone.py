@@ -102,9 +102,6 @@ class RunningPhone:
         if attempt >= self._attempt:
             return VoteResult(VoteState.ACKNOWLEDGED, attempt)
         is_taken, stored_digest = self.vote_state == "admitted", self._get_vote_digest()
-        if is_taken and stored_digest == digest and not self._is_visiting:
-            state.vote = stored_digest = None  # an abort must not send a refused vector again
-            self._platform.write_state(state)
         if stored_digest is None and not is_taken:
             task = self._credentials.task
             payload = PayloadCodec(task).encode_payload(Labels(vector))
@@ -118,6 +115,7 @@ class RunningPhone:
             return VoteResult(
                 VoteState.ACKNOWLEDGED if attempt else VoteState.ALREADY_VOTED, attempt
             )
+        # Also if another vector holds the slot: a gateway may admit this one after an abort.
         return VoteResult(VoteState.PENDING, attempt)
 
     def read_labels(self, round_number: int) -> FinalLabels | None:

@@ -1,0 +1,6 @@
+# vote-571: a phone refused a vector that it had sent, and the round counted it
+
+- **Found by:** the independent check, by reading; then shown on real processes.
+- **Cause:** A wiped phone sent a second vector to a gateway that was cut off. Another gateway returned the first vector's receipt, so the phone answered 409. After an abort, the first gateway returned, and admitted the second vector.
+- **Fix:** As on a peer ([vote-280](vote-280-refused-vector-is-recovered.md)), a vector that has been stored stays pending until the round is decided. The special case that dropped it is gone.
+- **Test:** The two tests of vote-570 in `tests/simulation/test_intermittent.py` expect 202 for that vector. The whole order of events ran only as a script.
