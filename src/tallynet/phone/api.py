@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from tallynet.phone.hosts import EventLoopHost
 from tallynet.phone.interface import FinalLabels, RefusedError
+from tallynet.phone.platform import ServerError
 from tallynet.phone.reads import read_record, read_result, read_target
 from tallynet.phone.running_phone import RunningPhone
 from tallynet.phone.session import Session
@@ -144,17 +145,21 @@ class PhoneRoutes:
         return self._describe_status()
 
     async def _refresh_status(self, phone: RunningPhone, done: asyncio.Event) -> None:
-        async def read_status(session: Session, url: str) -> PeerStatus:
+        async def read_status(session: Session, url: str) -> None:
+            nonlocal status
             response = await read_target("/v1/status", session, url, 2 * STATUS_TIMEOUT_SECONDS)
             try:
-                return msgspec.json.decode(response.body, type=PeerStatus)
+                status = msgspec.json.decode(response.body, type=PeerStatus)
             except msgspec.DecodeError as error:
                 raise FormatError(f"the status is invalid: {error}") from error
+            self._status, self._is_connected = status, True
+            if phone.is_ready and status.state != "ready":  # another may have newer figures
+                raise ServerError("stale", "the gateway is catching up")
 
-        status = None
+        status: PeerStatus | None = None
         with contextlib.suppress(RefusedError):
-            status = await phone.try_servers(read_status, MINIMUM_FETCH_SECONDS)
-        self._status, self._is_connected = status or self._status, status is not None
+            await phone.try_servers(read_status, MINIMUM_FETCH_SECONDS)
+        self._is_connected = status is not None
         self._status_time, self._refresh = time.monotonic(), None
         done.set()
 
