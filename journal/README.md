@@ -42,6 +42,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [One HTTP server](decisions/http-server.md)
 - [Who is at the other end](decisions/identity.md)
 - [Counting in bounded steps, as the votes arrive](decisions/incremental-counting.md)
+- [The independent check of the fast round](decisions/independent-check-of-the-fast-round.md)
 - [An independent check of the gateways](decisions/independent-check-of-the-gateway.md)
 - [The independent check of the ledger](decisions/independent-check-of-the-ledger.md)
 - [The independent check](decisions/independent-check.md)
@@ -158,6 +159,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-230: a forked child that left `run_cluster` stopped its parent's peers](bugs/api-230-forked-child-stops-the-cluster.md)
 - [api-231: one Ctrl-C did not stop the peers of `run_cluster` in a non-daemon thread](bugs/api-231-ctrl-c-with-a-non-daemon-thread.md)
 - [api-250: the read of a shared body waited for its full size](bugs/api-250-shared-body-waited-for-capacity.md)
+- [api-600: a wiped phone is ready and reports no vote](bugs/api-600-wiped-phone-reports-no-vote.md)
+- [api-601: a phone answered `not_final` for a round that it had served](bugs/api-601-phone-passed-on-a-stale-404.md)
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
@@ -252,6 +255,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-400: with partial links, the fold of a recovered batch never ends](bugs/hang-400-fold-waits-behind-partial-links.md)
 - [hang-500: a peer learned of a decision only from its next heartbeat](bugs/hang-500-decision-waits-for-a-heartbeat.md)
 - [hang-570: a phone could not read a large tally](bugs/hang-570-phone-reads-no-large-tally.md)
+- [hang-600: a phone learns nothing while the gateways are split](bugs/hang-600-phone-of-split-gateways.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
 - [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)
@@ -471,3 +475,4 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-400: a holder confirmed a fragment that it had erased before its fsync](bugs/vote-400-receipt-for-an-erased-fragment.md)
 - [vote-410: an acknowledged vote was abandoned because its holder had stopped](bugs/vote-410-recovered-vote-abandoned-after-a-stop.md)
 - [vote-570: a wiped phone answered `already_voted` to the vector that was counted](bugs/vote-570-wiped-phone-refuses-its-counted-vector.md)
+- [vote-571: a phone refused a vector that it had sent, and the round counted it](bugs/vote-571-phone-refused-a-vector-that-it-had-sent.md)
