@@ -145,6 +145,8 @@ class PhoneRoutes:
         return self._describe_status()
 
     async def _refresh_status(self, phone: RunningPhone, done: asyncio.Event) -> None:
+        status: PeerStatus | None = None
+
         async def read_status(session: Session, url: str) -> None:
             nonlocal status
             response = await read_target("/v1/status", session, url, 2 * STATUS_TIMEOUT_SECONDS)
@@ -156,7 +158,6 @@ class PhoneRoutes:
             if phone.is_ready and status.state != "ready":  # another may have newer figures
                 raise ServerError("stale", "the gateway is catching up")
 
-        status: PeerStatus | None = None
         with contextlib.suppress(RefusedError):
             await phone.try_servers(read_status, MINIMUM_FETCH_SECONDS)
         self._is_connected = status is not None
