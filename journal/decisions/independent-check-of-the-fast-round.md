@@ -113,3 +113,11 @@ Twenty mutations of the history of 82003 each triggered a rule.
 - The expiry of phones, thin links with limited rates, and key rotation were not aimed at. The runs had few restores (6) and removals (3).
 - Of about 100 commits to the source, only these were read: the running phone, the gateway's votes and reads, revisions, streamed counts, the postponed step, the pre-vote and the releases.
 - Real power loss, wrong clocks, damaged files, several machines, faults beyond the bounds, `cluster recover` with phones, learners, the Java phone, and the defenses of `docs/security.md` other than the permission for a tally.
+
+## After the check
+
+Both wrong answers are fixed in the phone's code: [vote-571](../bugs/vote-571-phone-refused-a-vector-that-it-had-sent.md) and [api-601](../bugs/api-601-phone-passed-on-a-stale-404.md).
+The fixes' author ran each of the two directed scripts once, and both passed. The random runs were not repeated; the servers' code is unchanged.
+
+The full suite then showed two races. A ready phone served the status of a gateway that was still catching up; it now asks the next one. And `gateway publish` refused right after a
+restart of all servers, since a ready server still reported `no_quorum`, probably from a heartbeat count that predated the confirmations. That is a known issue, and the test of stored networks waits for it to pass.
