@@ -400,7 +400,11 @@ def test_refused_vector_is_not_recovered_from_holders_without_the_log(first, sec
     assert not list_abort_reasons(simulation)
     simulation.wipe_peer(voter)
     start_peers(simulation, [voter])
-    assert wait_for_answer(simulation, voter, second) is VoteState.ALREADY_VOTED
+    assert poll_vote(simulation, voter, second) is VoteState.PENDING
+    simulation.wait_until(  # the cell refuses `second`, with the receipt of `first`
+        lambda: get_status(simulation, voter).vote == "admitted", TIMEOUT_SECONDS, "the receipt"
+    )
+    assert poll_vote(simulation, voter, second) is VoteState.PENDING  # vote-571
     simulation.scheduler.advance_time(3)
     simulation.stop_peers([voter, *(set(servers) - set(survivors))])
     simulation.network.remove_cut(cut)
