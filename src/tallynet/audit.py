@@ -89,16 +89,16 @@ def audit_round(
         f"agreement: {len(answers)} of {len(clients)} peers answered, with equal records and labels"
     )
     genesis = client.get_genesis()
-    _check_history(client, genesis, record, round_number)
+    settings = _check_history(client, genesis, record, round_number)
     report_result(
         f"hash chain: {record.height} decisions lead from network {genesis.compute_digest().hex()} "
         f"to the record, with {len(record.participants)} of {record.registered_count} peers"
     )
     for acknowledgement in acknowledgements:
-        result = _check_acknowledgement(acknowledgement, record, vote_directory, genesis.settings)
+        result = _check_acknowledgement(acknowledgement, record, vote_directory, settings)
         report_result(f"acknowledgement: {result}")
     readers: Iterator[_Reader] = (_Reader(item.client, None) for item in answers)
-    if genesis.settings.minimum_label_votes > 1:
+    if settings.minimum_label_votes > 1:
         permits = (_Reader(item, get_permission(item.get_status().peer)) for item, _ in readers)
         readers = (reader for reader in permits if reader.permission)
     reader = next(readers, _Reader(client, None))
@@ -111,12 +111,12 @@ def audit_round(
             raise
         report_result(f"tally: not checked: {error}")
         return
-    _check_tally(tally, record, genesis.settings)
+    _check_tally(tally, record, settings)
     report_result("tally: it has the record's tally_digest")
-    _check_labels(client.get_labels(round_number, timeout), record, tally, genesis.settings)
+    _check_labels(client.get_labels(round_number, timeout), record, tally, settings)
     report_result("labels: each is the one that its row of the tally gives")
     if vote_directory is not None:
-        _check_votes(vote_directory, record, tally, genesis.settings)
+        _check_votes(vote_directory, record, tally, settings)
         report_result(f"votes: the tally is the sum of {len(record.participants)} vote files")
 
 
@@ -213,10 +213,12 @@ def _check_agreement(answers: Sequence[_Answer]) -> None:
 
 def _check_history(
     client: Client, genesis: Genesis, record: RoundRecord, round_number: int
-) -> None:
-    """Compare `record` with the one that the chain of decisions implies."""
+) -> Settings:
+    """Compare `record` with the one that the chain implies, and return the round's settings."""
     aborted_attempts: list[AbortedAttempt] = []
-    for decision, decision_hash, registry in _read_chain(client, genesis, record.height or 0):
+    for decision, decision_hash, registry, keyring in _read_chain(
+        client, genesis, record.height or 0
+    ):
         outcome = decision.outcome
         if decision.round_number == round_number and isinstance(outcome, Abort):
             aborted_attempts.append(AbortedAttempt(decision.attempt, outcome.reason))
@@ -239,14 +241,14 @@ def _check_history(
                     raise MismatchError(
                         "record", f"its {name} differs from decision {decision.height}"
                     )
-            return
+            return keyring.get_settings(round_number)
     raise MismatchError("record", f"no decision up to height {record.height} finalizes the round")
 
 
 def _read_chain(
     client: Client, genesis: Genesis, last_height: int
-) -> Iterator[tuple[Decision, bytes, Registry]]:
-    """Yield each valid decision, its hash and the registry under which it was made."""
+) -> Iterator[tuple[Decision, bytes, Registry, Keyring]]:
+    """Yield each valid decision, its hash, the registry before it and the keyring after it."""
     previous_hash, keyring = genesis.compute_digest(), Keyring.from_genesis(genesis)
     registry = Registry(genesis.members)
     ledger = Ledger(round_number=0, attempt=0)
@@ -266,10 +268,10 @@ def _read_chain(
                 f"expected {expected_position}",
             )
         _check_voters(decision, registry, ledger.voters)
-        _check_decision(decision, registry, genesis, keyring)
+        _check_decision(decision, registry, keyring)
         keyring = keyring.apply_decision(decision)
         previous_hash = decision.compute_hash()
-        yield decision, previous_hash, registry
+        yield decision, previous_hash, registry, keyring
         ledger = apply_decision(ledger, decision)
         if not isinstance(decision.outcome, Abort | Checkpoint):
             ledger = Ledger(decision.round_number + 1)
@@ -293,12 +295,12 @@ def _check_voters(decision: Decision, registry: Registry, listed: PeerSet) -> No
             raise MismatchError("quorum", f"{name} counts unregistered peer {min(unregistered)}")
 
 
-def _check_decision(
-    decision: Decision, registry: Registry, genesis: Genesis, keyring: Keyring
-) -> None:
+def _check_decision(decision: Decision, registry: Registry, keyring: Keyring) -> None:
     name = f"decision {decision.height}"
     if isinstance(outcome := decision.outcome, Final) and (
-        shortfall := registry.find_shortfall(outcome.participants, genesis.settings)
+        shortfall := registry.find_shortfall(
+            outcome.participants, keyring.get_settings(decision.round_number)
+        )
     ):
         raise MismatchError("quorum", f"in {name}, {shortfall}")
     for keys, change in list_claims(keyring, [decision]):

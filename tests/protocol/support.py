@@ -21,7 +21,7 @@ class PeerParts:
         members = tuple(build_member(index, uplink_kbps) for index in range(PEER_COUNT))
         self.settings, self.timing, self.disk = Settings(), Timing(), Disk(Storage())
         self.clock, self.outbox = PeerClock(0.0, self.timing.tick_interval_seconds), PeerOutbox(0)
-        identity = Identity(0, 0, members[0], self.settings, self.timing)
+        identity = Identity(0, 0, members[0], self.timing)
         self.environment = Environment(identity, self.clock, self.outbox)
         self.history = History(Genesis(self.settings, b"", members), self.disk)
         self.detector = FailureDetector(

@@ -105,9 +105,9 @@ async def test_stalled_readers_hold_a_bounded_sum_of_bodies(path, expected_count
 
 @run_async
 async def test_only_equal_tally_requests_share_a_body():
-    encoder, tally = NpzEncoder(3), PagedTally((count_votes(np.zeros((1, 2**16), int), 0),))
+    encoder, tally = NpzEncoder(), PagedTally((count_votes(np.zeros((1, 2**16), int), 0),))
     wait = connection.ConnectionGroup().wait_for_capacity
-    bodies = await asyncio.gather(*(encoder.encode_tally(key, wait, tally) for key in "aab"))
+    bodies = await asyncio.gather(*(encoder.encode_tally(key, wait, 3, tally) for key in "aab"))
     assert bodies[0] is bodies[1] is not bodies[2]
 
 
@@ -119,7 +119,7 @@ async def test_tally_waits_for_an_earlier_reader_unless_that_stalls(
     monkeypatch.setattr(connection, "MAX_TRANSFER_BYTES", BODY_BYTES)
     monkeypatch.setattr(connection, "STALL_TIMEOUT_SECONDS", stall_timeout)
     encoder, tally = (
-        NpzEncoder(3),
+        NpzEncoder(),
         PagedTally((count_votes(np.zeros((1, BODY_BYTES // 8), int), 0),)),
     )
 
@@ -127,7 +127,7 @@ async def test_tally_waits_for_an_earlier_reader_unless_that_stalls(
         if request.method == "PUT":
             return await handle_request(request)
         return Response(
-            await encoder.encode_tally(request, request.wait_for_capacity, tally), "a/b"
+            await encoder.encode_tally(request, request.wait_for_capacity, 3, tally), "a/b"
         )
 
     async with run_server(get_tally) as send_bytes:

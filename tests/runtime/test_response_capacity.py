@@ -20,9 +20,9 @@ async def wait_for_capacity(_, byte_count):
         print("no capacity", file=sys.stderr)
         await asyncio.sleep(0.05)
 
-def encode_tally(self, key, wait, tally, original=npz.NpzEncoder.encode_tally):
+def encode_tally(self, key, wait, class_count, tally, original=npz.NpzEncoder.encode_tally):
     weakref.finalize(tally.pages[0].classes, print, "tally freed", file=sys.stderr)
-    return original(self, key, wait, tally)
+    return original(self, key, wait, class_count, tally)
 
 connection.ConnectionGroup.wait_for_capacity = wait_for_capacity
 npz.NpzEncoder.encode_tally = encode_tally

@@ -55,7 +55,7 @@ class PhoneRoutes:
         status = build_offline_status(
             self._index, build_registry(directory.genesis), self._settings
         )
-        self._status = build_peer_status(status, directory, storage_error=None)  # of a gateway
+        self._status = build_peer_status(status, directory, self._settings, storage_error=None)
         self._status_time = time.monotonic()
         self._is_connected = True
         self._refresh: asyncio.Event | None = None  # set when the request for the status has ended

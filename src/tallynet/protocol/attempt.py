@@ -264,7 +264,7 @@ class Attempt:
         self._cell_routing = cell_routing = CellRouting(
             services,
             cell,
-            VoteQuota(environment, cell.slice_count, store.fragments),
+            VoteQuota(environment, epoch.settings.probe_count, cell.slice_count, store.fragments),
             self.voter,
             uploader,
             self._disperser,

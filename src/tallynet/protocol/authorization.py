@@ -13,7 +13,6 @@ from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.tally_plan import TallyPlan, find_tally_plan
-from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.messages import (
     blobs,
     cell_log,
@@ -42,13 +41,11 @@ MAX_OWN_REQUEST_LEVEL = 1
 class Authorizer:
     def __init__(
         self,
-        genesis: Genesis,
         index: int,
         chain: History,
         get_epoch: Callable[[int], Epoch],
     ) -> None:
         self.index = index
-        self.settings = genesis.settings
         self.chain = chain
         self._get_epoch = get_epoch
         self._is_signed = lru_cache(maxsize=8)(Keyring.is_authorized)
@@ -71,7 +68,7 @@ class Authorizer:
         return is_gateway and permission.reader in self.chain.epoch.registry.phones
 
     def is_tally_permitted(self, round_number: int, permission: TallyPermission | None) -> bool:
-        return self.settings.minimum_label_votes == 1 or (
+        return self.chain.get_settings(round_number).minimum_label_votes == 1 or (
             permission is not None
             and permission.round_number == round_number
             and self._is_signed(self.chain.keyring, permission)

@@ -120,8 +120,8 @@ class ClientRequests:
             height=epoch.height,
             registered_count=len(epoch.registry.members),
             always_on_count=len(epoch.registry.acceptors),
-            decision_quorum=epoch.registry.compute_decision_quorum(self._identity.settings),
-            target_vote_count=epoch.registry.compute_target(self._identity.settings),
+            decision_quorum=epoch.registry.compute_decision_quorum(epoch.settings),
+            target_vote_count=epoch.registry.compute_target(epoch.settings),
             proposer=self._detector.find_unsuspected(proposers),
             cell=cell.index if cell else None,
             cell_leader=self._detector.find_unsuspected(leaders),
@@ -156,7 +156,7 @@ class ClientRequests:
     def get_record(self, round_number: int) -> RoundRecord | None:
         attempt = self._get_attempt()
         if 1 <= round_number <= self._finality.last_final_round:
-            return build_final_record(self._history, self._identity.settings, round_number)
+            return build_final_record(self._history, round_number)
         current = self._finality.unconfirmed_decision or self._history.epoch
         if attempt is None or not 1 <= round_number == current.round_number:
             return None
@@ -183,7 +183,8 @@ class ClientRequests:
 
     def read_accuracy(self) -> FleetAccuracy | None:
         """Return what the voters of the last final round report, if its labels are here."""
-        settings, round_number = self._identity.settings, self._finality.last_final_round
+        round_number = self._finality.last_final_round
+        settings = self._history.get_settings(round_number)
         if not (settings.has_accuracy_probes and round_number):
             return None
         if (labels := self._labels.read_labels(round_number)) is None:
@@ -259,7 +260,7 @@ class ClientRequests:
             self._get_attempt(),
             self._heartbeats,
             self._history.epoch.registry,
-            self._identity.settings,
+            self._history.epoch.settings,
             self._is_write_stalled(),
             self._conflicts.is_diverged,
             is_registered=self._identity.index in self._history.epoch.registry.members,

@@ -14,13 +14,14 @@ from tallynet.protocol.members import Member as Member
 from tallynet.protocol.members import PackedMembers
 from tallynet.tally.accuracy import ACCURACY_PROBE_COUNT, MINIMUM_ACCURACY_CLASS_COUNT
 from tallynet.validation import check_field_ranges
+from tallynet.voter_protocol.statements import Task
 
 MINIMUM_QUORUM_PERCENT = 60
 MAXIMUM_PROBE_COUNT = 1_000_000
 
 
 class Settings(Struct, frozen=True, kw_only=True):
-    """Parameters that are equal on all peers and fixed for the lifetime of a network."""
+    """The parameters of a round, which are equal on all peers. See `Keyring.get_settings`."""
 
     probe_count: int = 50_000
     class_count: int = 32_000
@@ -88,6 +89,10 @@ class Settings(Struct, frozen=True, kw_only=True):
     @property
     def first_averaged_probe(self) -> int:
         return self.probe_count - self.averaged_probe_count
+
+    @property
+    def task(self) -> Task:
+        return Task(self.probe_count, self.class_count, self.task_digest)
 
 
 class Removal(Struct, frozen=True, array_like=True, omit_defaults=True):

@@ -32,7 +32,7 @@ from tallynet.protocol.environment.environment import Environment, Identity
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.outbox import PeerOutbox
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.genesis import Genesis, Member, Removal
+from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
 from tallynet.protocol.inbox import Inbox
 from tallynet.protocol.interface import (
     Effects,
@@ -102,7 +102,7 @@ class Peer:
         With `gateway_key`, the peer serves phones, and signs for them while the list has that key.
         """
         self._random = random = Random(seed)
-        identity = Identity(member.index, random.getrandbits(62), member, genesis.settings, timing)
+        identity = Identity(member.index, random.getrandbits(62), member, timing)
         self._identity = identity
         self._clock = PeerClock(now, timing.tick_interval_seconds, read_unix_time)
         self._outbox = PeerOutbox(member.index)
@@ -120,7 +120,7 @@ class Peer:
             return peer in members and members[peer].is_dialable
 
         def estimate_queue_seconds(peer: int) -> float:
-            return estimate_fragment_seconds(genesis.settings, history.epoch.layout, peer)
+            return estimate_fragment_seconds(history.epoch.settings, history.epoch.layout, peer)
 
         detector = FailureDetector(environment, get_height, is_server, estimate_queue_seconds)
         self._detector = detector
@@ -155,7 +155,7 @@ class Peer:
             environment, history, self._labels, self._height_states.stored_sums
         )
         self._authorizer = Authorizer(
-            genesis, member.index, history, lambda h: self._height_states.get_store(h).epoch
+            member.index, history, lambda h: self._height_states.get_store(h).epoch
         )
         self._bases = UploadBases(environment, history)
         self._catch_up = CatchUp(
@@ -468,6 +468,11 @@ class Peer:
     @property
     def keyring(self) -> Keyring:
         return self._history.keyring
+
+    @property
+    def settings(self) -> Settings:
+        """Those of the round after `last_final_round`."""
+        return self.keyring.get_settings(self.last_final_round + 1)
 
     @property
     def registry(self) -> Registry:

@@ -19,27 +19,26 @@ class ArchiveCleaner:
     next ready. Archives appear only while `state/` is being opened.
     """
 
-    def __init__(self, state_path: Path, retained_round_count: int) -> None:
+    def __init__(self, state_path: Path) -> None:
         paths = state_path.glob("damaged-*")
         self._paths = [path for path in paths if _NAME_PATTERN.fullmatch(path.name)]
-        self._retained_round_count = retained_round_count
         self._thread = WriterThread() if self._paths else None  # most processes have no archive
 
-    def handle_ready_state(self, last_final_round: int) -> None:
+    def handle_ready_state(self, last_final_round: int, retained_round_count: int) -> None:
         if self._thread is not None:
             for path in self._paths:
-                job = partial(self._expire_archive, path, last_final_round)
+                job = partial(self._expire_archive, path, last_final_round, retained_round_count)
                 self._thread.submit_job(job, _log_failure)
 
     def close(self) -> None:
         if self._thread is not None:
             self._thread.close()
 
-    def _expire_archive(self, path: Path, last_final_round: int) -> None:
+    def _expire_archive(self, path: Path, last_final_round: int, retained_round_count: int) -> None:
         if not path.exists():
             return
         if (expiry := _read_expiry(path)) is None:
-            expiry = last_final_round + 1 + self._retained_round_count
+            expiry = last_final_round + 1 + retained_round_count
             replace_file(path / EXPIRY_NAME, f"{expiry}\n".encode())
         if last_final_round >= expiry:
             _delete_archive(path)

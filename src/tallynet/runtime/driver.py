@@ -118,8 +118,7 @@ class Driver(PeerDriver):
         self._storage = storage
         self._may_discard = may_discard
         self._contact_writer = ContactWriter(directory)
-        retained_round_count = genesis.settings.retained_round_count
-        self._archive_cleaner = ArchiveCleaner(directory.state_path, retained_round_count)
+        self._archive_cleaner = ArchiveCleaner(directory.state_path)
         self._is_flush_scheduled = False
         self._is_collection_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
@@ -433,7 +432,9 @@ class Driver(PeerDriver):
             self._logged_state = state
             log_info("state_changed", is_ready=state[0], last_final_round=state[1])
             if self.is_ready:
-                self._archive_cleaner.handle_ready_state(self.peer.last_final_round)
+                self._archive_cleaner.handle_ready_state(
+                    self.peer.last_final_round, self.peer.settings.retained_round_count
+                )
             if not self._is_collection_scheduled:
                 self._is_collection_scheduled = True
                 self._loop.call_later(GARBAGE_COLLECTION_DELAY_SECONDS, self._collect_garbage)

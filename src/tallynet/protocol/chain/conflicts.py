@@ -42,7 +42,6 @@ class ChainConflicts:
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._index = environment.identity.index
-        self._settings = environment.identity.settings
         self._detector = detector
         self._random = random
         self._history = history
@@ -72,7 +71,7 @@ class ChainConflicts:
         agreeing_count = len(holders - peers - self._detector.suspected)
         if self._lacks_quorum() and server_count >= max(1, agreeing_count):
             return True
-        quorum = registry.compute_decision_quorum(self._settings)
+        quorum = registry.compute_decision_quorum(self._history.epoch.settings)
         has_quorum = len(registry.acceptors - peers) >= quorum
         return not has_quorum or 2 * len(holders & peers) > len(holders)
 

@@ -60,6 +60,7 @@ class Epoch:
     reset_height: int  # the one after the last decision that reset the round's codec, or 0
     _load_ledger: Callable[[], Ledger] = field(compare=False, repr=False)
     settings: Settings
+    reference_round: int  # the round whose labels its votes and labels are coded against, or 0
 
     @cached_property
     def ledger(self) -> Ledger:
@@ -70,11 +71,6 @@ class Epoch:
     def graph(self) -> TaskGraph:
         """The tasks that compute this height's `Final`."""
         return build_task_graph(self.settings, self.layout, bool(self.ledger.voters))
-
-    @property
-    def reference_round(self) -> int:
-        """The round whose labels this height's votes and labels are coded against, or 0."""
-        return 0 if self.reset_height else max(0, self.round_number - 1)
 
     @property
     def names_incarnations(self) -> bool:
@@ -139,7 +135,7 @@ class History:
     def first_retained_round(self) -> int:
         """A round that may be unconfirmed displaces no tally."""
         last_round = self.last_final_round - self.needs_confirmations
-        return max(1, last_round - self._genesis.settings.retained_round_count + 1)
+        return max(1, last_round - self.get_settings(last_round + 1).retained_round_count + 1)
 
     @property
     def abort_count(self) -> int:
@@ -148,6 +144,15 @@ class History:
     @property
     def recently_reachable(self) -> PeerSet:
         return self._reachability.peers
+
+    def get_settings(self, round_number: int) -> Settings:
+        return self.keyring.get_settings(round_number)
+
+    def get_reference_round(self, round_number: int) -> int:
+        """Return the previous round, or 0 for the first round of a task."""
+        previous = max(0, round_number - 1)
+        is_same_task = self.get_settings(previous).task == self.get_settings(round_number).task
+        return previous if is_same_task else 0
 
     def get_last_height(self, round_number: int) -> int:
         """Return the round's last height so far. The bootstrap is round 0."""
@@ -262,7 +267,7 @@ class History:
         return self._released_layouts[height]
 
     def build_epoch(self, height: int) -> Epoch:
-        settings, registry = self._genesis.settings, self.build_registry(height)
+        registry = self.build_registry(height)
         if height == BOOTSTRAP_HEIGHT:
             position = Position(height, self._genesis.compute_digest(), 0, 0)
             reachable = placed = registry.indices
@@ -276,6 +281,8 @@ class History:
             had_quorum = previous.round_number == position.round_number and previous.quorum_age_ms
             quorum_time = previous.quorum_time if had_quorum else None
         demoted = NO_PEERS if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).demoted
+        settings = self.get_settings(position.round_number)
+        reset_height = self.find_reset_height(position.round_number, height)
         placement = build_placement(settings, registry, placed, version)
         layout = build_layout(settings, placement, reachable, leaving, demoted)
         named = () if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).incarnations
@@ -291,9 +298,10 @@ class History:
             outcome.straggler_age_ms / 1000 if isinstance(outcome, Checkpoint) else 0.0,
             round_height,
             self.list_aborted_heights(position.round_number, height).stop,
-            self.find_reset_height(position.round_number, height),
+            reset_height,
             partial(self._compute_ledger, position.round_number, height),
             settings,
+            0 if reset_height else self.get_reference_round(position.round_number),
         )
 
     def _compute_ledger(self, round_number: int, height: int) -> Ledger:

@@ -24,6 +24,7 @@ from tallynet.protocol.records.serialization import RemoteProtocolError, decode_
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.labels import Labels, decode_labels, encode_labels
 from tallynet.tally.vector import DecodeError, compute_vector_digest
+from tallynet.voter_protocol.statements import Task
 
 # Other rounds are stored as deltas, so reading a round decodes at most this many rows.
 KEYFRAME_INTERVAL = 16
@@ -45,7 +46,6 @@ class LabelStore:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
-        self._settings = environment.identity.settings
         self._detector = detector
         self._disk = disk
         self._history = history
@@ -56,8 +56,7 @@ class LabelStore:
         self._is_truncated = False
         self._served_round: int | None = None  # the last one that this peer's client has read
         self._first_unchecked_round = 1  # the labels of all earlier rounds are here
-        # Return the codec of a round whose previous round has its labels here.
-        self.get_codec = lru_cache(maxsize=2)(self._build_codec)
+        self._get_codec = lru_cache(maxsize=2)(self._build_codec)
 
     @property
     def corrupt_rounds(self) -> frozenset[int]:
@@ -123,22 +122,29 @@ class LabelStore:
             self._served_round = round_number
         return labels
 
+    def get_codec(self, round_number: int, is_delta: bool = True) -> VectorCodec:
+        """With `is_delta`, the labels of the round's reference must be here."""
+        reference_round = self._history.get_reference_round(round_number) if is_delta else 0
+        return self._get_codec(self._history.get_settings(round_number).task, reference_round)
+
     def fetch_codec(self, epoch: Epoch) -> VectorCodec | None:
         """Return the codec of a height, or start fetching its reference and return None."""
         if (number := epoch.reference_round) and self.fetch_labels(number) is None:
             if number == self._history.last_final_round:
                 self._demand_bases(number)
             return None
-        return self.get_codec(number + 1)
+        return self._get_codec(epoch.settings.task, number)
 
     def lacks_base(self, round_number: int, encoded: EncodedLabels) -> bool:
-        return encoded.is_delta and round_number > 1 and self.read_labels(round_number - 1) is None
+        base_round = encoded.is_delta and self._history.get_reference_round(round_number)
+        return bool(base_round) and self.read_labels(base_round) is None
 
     def verify_labels(self, round_number: int, encoded: EncodedLabels, final: Final) -> Labels:
         """Decode labels, and raise `RemoteProtocolError` unless they are those of `final`."""
         if self.lacks_base(round_number, encoded):
             raise RemoteProtocolError(f"round {round_number}: labels are a delta without a base")
-        settings, codec = self._settings, self.get_codec(round_number if encoded.is_delta else 1)
+        settings = self._history.get_settings(round_number)
+        codec = self.get_codec(round_number, encoded.is_delta)
         try:
             labels = decode_labels(
                 encoded.payload, codec, 0, settings.probe_count, settings.minimum_label_votes
@@ -154,7 +160,7 @@ class LabelStore:
     ) -> None:
         """`labels` is None for a delta whose base is missing. It is verified once that returns."""
         if labels is not None and encoded.is_delta and round_number % KEYFRAME_INTERVAL == 0:
-            encoded = self._encode_keyframe(labels)
+            encoded = self._encode_keyframe(round_number, labels)
         self._disk.write_row(Key(Table.LABELS, round_number), encode_value(encoded))
         self._corrupt_rounds.discard(round_number)
         if labels is not None:
@@ -165,7 +171,7 @@ class LabelStore:
     def restore_labels(self, round_number: int, labels: Labels) -> bool:
         """Store `labels` if they are those of the final round, and return whether they are."""
         if is_valid := _match_digests(labels, self._history.get_final(round_number)[1]):
-            self.store_labels(round_number, self._encode_keyframe(labels), labels)
+            self.store_labels(round_number, self._encode_keyframe(round_number, labels), labels)
             self._disk.request_sync()
         return is_valid
 
@@ -184,8 +190,9 @@ class LabelStore:
         if encoded is None or encoded.is_delta == has_previous:
             return encoded
         if not has_previous:
-            return self._encode_keyframe(labels)
-        if round_number == 1 or self.read_labels(round_number - 1) is None:
+            return self._encode_keyframe(round_number, labels)
+        base_round = self._history.get_reference_round(round_number)
+        if not base_round or self.read_labels(base_round) is None:
             return encoded
         payload = encode_labels(labels, self.get_codec(round_number))
         return min(encoded, EncodedLabels(True, payload), key=lambda item: len(item.payload))
@@ -196,7 +203,8 @@ class LabelStore:
         for round_number in range(request.round_number, request.round_number + request.round_count):
             has_previous = request.has_previous or bool(page)
             encoded = self.export_labels(round_number, has_previous)
-            needs_base = round_number > 1 and round_number % KEYFRAME_INTERVAL != 0
+            base_round = self._history.get_reference_round(round_number)
+            needs_base = base_round and round_number % KEYFRAME_INTERVAL != 0
             if encoded is None and (request.has_previous or not needs_base) and not page:
                 # Damage may have destroyed the row's base or decision here. The sender has both.
                 encoded = self._read_row(round_number)
@@ -282,7 +290,7 @@ class LabelStore:
         ):
             if (encoded := self._read_row(round_number)) is None:
                 return round_number
-            if not encoded.is_delta or round_number == 1:
+            if not encoded.is_delta or not self._history.get_reference_round(round_number):
                 break
             round_number -= 1
         return None
@@ -320,18 +328,15 @@ class LabelStore:
             return None
         return decode_value(row, EncodedLabels)
 
-    def _build_codec(self, round_number: int) -> VectorCodec:
-        reference = self.read_labels(round_number - 1) if round_number > 1 else None
-        assert round_number <= 1 or reference is not None
-        settings = self._settings
-        return VectorCodec(
-            settings.probe_count,
-            settings.class_count,
-            None if reference is None else reference.vector,
-        )
+    def _build_codec(self, task: Task, reference_round: int) -> VectorCodec:
+        reference = self.read_labels(reference_round) if reference_round else None
+        assert not reference_round or reference is not None
+        vector = None if reference is None else reference.vector
+        return VectorCodec(task.probe_count, task.class_count, vector)
 
-    def _encode_keyframe(self, labels: Labels) -> EncodedLabels:
-        return EncodedLabels(is_delta=False, payload=encode_labels(labels, self.get_codec(1)))
+    def _encode_keyframe(self, round_number: int, labels: Labels) -> EncodedLabels:
+        codec = self.get_codec(round_number, is_delta=False)
+        return EncodedLabels(is_delta=False, payload=encode_labels(labels, codec))
 
     def _cache_labels(self, round_number: int, labels: Labels) -> None:
         self._cached[round_number] = labels

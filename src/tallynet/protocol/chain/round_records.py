@@ -1,13 +1,12 @@
 """Describes a round to clients."""
 
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import AbortedAttempt, CohortParticipation, RoundRecord
 from tallynet.protocol.records.decision import Abort
 from tallynet.protocol.records.progress import Progress
 
 
-def build_final_record(history: History, settings: Settings, round_number: int) -> RoundRecord:
+def build_final_record(history: History, round_number: int) -> RoundRecord:
     decision, final = history.get_final(round_number)
     epoch = history.build_epoch(decision.height)
     cohorts = {
@@ -25,7 +24,7 @@ def build_final_record(history: History, settings: Settings, round_number: int) 
         tally_digest=final.tally_digest.hex(),
         count_exponents_digest=final.count_exponents_digest.hex() or None,
         tally_part_starts=epoch.graph.tally_part_starts,
-        tally_digest_radix=settings.gather_radix,
+        tally_digest_radix=epoch.settings.gather_radix,
         cohorts=cohorts,
         absent_cohorts=sorted(name for name, item in cohorts.items() if not item.participant_count),
         height=decision.height,

@@ -6,7 +6,7 @@ from tallynet.protocol.environment.clock import Clock
 from tallynet.protocol.environment.incumbents import Incumbents
 from tallynet.protocol.environment.outbox import Outbox
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.genesis import Member, Settings
+from tallynet.protocol.genesis import Member
 
 
 @dataclass(frozen=True, slots=True)
@@ -14,7 +14,6 @@ class Identity:
     index: int
     nonce: int  # names this process
     certificate: Member  # as enrolled; the registry has the last measured uplink
-    settings: Settings
     timing: Timing
 
 

@@ -3,10 +3,10 @@
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
-from typing import Self
+from typing import NamedTuple, Self
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.genesis import Genesis, Member, Removal
+from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
@@ -15,10 +15,17 @@ from tallynet.protocol.records.server_lists import PublishedList, extend_lists
 from tallynet.protocol.records.signatures import Change, verify_change
 
 
+class SettingsPeriod(NamedTuple):
+    first_round: int
+    settings: Settings
+
+
 @dataclass(frozen=True, eq=False)
 class Keyring:
     genesis_digest: bytes
     operator_public_key: bytes
+    # Each with the first round that runs under it, ascending. The first are those of the genesis.
+    settings_periods: tuple[SettingsPeriod, ...] = (SettingsPeriod(0, Settings()),)
     orders: tuple[KeyOrder, ...] = ()  # all that were applied, oldest first
     # By peer: those that a decision has accepted and none has applied. A rotation voids none.
     accepted_removals: Mapping[int, Removal] = field(default_factory=dict)
@@ -34,7 +41,13 @@ class Keyring:
         lists = extend_lists((), filter(None, [genesis.server_list]))
         has_phones = bool(genesis.packed_members.columns["is_intermittent"].any())
         digest, public_key = genesis.compute_digest(), genesis.operator_public_key
-        return cls(digest, public_key, server_lists=lists, has_phones=has_phones)
+        periods = (SettingsPeriod(0, genesis.settings),)
+        return cls(digest, public_key, periods, server_lists=lists, has_phones=has_phones)
+
+    def get_settings(self, round_number: int) -> Settings:
+        """A round that is not open yet gets those of the open one."""
+        periods = reversed(self.settings_periods)
+        return next(item.settings for item in periods if item.first_round <= round_number)
 
     @property
     def network_id(self) -> bytes:

@@ -93,7 +93,7 @@ class FleetAcceptor(DurableAcceptor):
         load_layout: LayoutSource,
     ) -> None:
         self._outbox = environment.outbox
-        self._settings = environment.identity.settings
+        self._settings = epoch.settings
         self._verifier = verifier
         super().__init__(environment, disk, epoch, freshness, FLEET_LOG)
         self._labels = labels

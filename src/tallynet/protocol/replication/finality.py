@@ -21,6 +21,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.recent_removals import count_recent_removals
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import FreshnessReply
 from tallynet.protocol.records.confirmations import EMPTY_STATE, FINAL_STATE, ConfirmationState
@@ -101,6 +102,11 @@ class Finality:
             return False
         return self._freshness.get_acceptor_status(decision.height + 1) is not AcceptorStatus.FRESH
 
+    @property
+    def _settings(self) -> Settings:
+        """A round is confirmed under the settings that it ran under."""
+        return self._history.get_settings(self._history.last_final_round)
+
     def handle_new_height(self) -> None:
         history = self._history
         if not history.needs_confirmations:
@@ -112,7 +118,7 @@ class Finality:
             self._load_state(self._decision)
             if (decision := self.unconfirmed_decision) is not None:
                 registry = history.build_registry(decision.height)
-                self.vote_quorum = registry.compute_quorum(self._identity.settings)
+                self.vote_quorum = registry.compute_quorum(self._settings)
         if not self._written_state.is_final:
             registry = history.epoch.registry
             expired = self._decision.expired_phones & registry.expired
@@ -133,7 +139,7 @@ class Finality:
         state, registry = self._written_state | other, self._history.epoch.registry
         if state.acceptors or len(state.peers & self.confirming_peers) >= self.required_count:
             state |= ConfirmationState(acceptors=self._own & registry.acceptors)
-        quorum = registry.compute_decision_quorum(self._identity.settings)
+        quorum = registry.compute_decision_quorum(self._settings)
         if len(state.acceptors & registry.acceptors) >= quorum:
             state = FINAL_STATE
         if state != self._written_state:
@@ -157,7 +163,7 @@ class Finality:
         registry, removals = self._history.epoch.registry, count_recent_removals(self._history)
         member_count = len(self.confirming_peers)
         peer_count = member_count + removals.silent_count
-        maximum_count = compute_share(member_count, self._identity.settings.quorum_percent)
+        maximum_count = compute_share(member_count, self._settings.quorum_percent)
         if removals.has_later_joins and 2 * maximum_count == peer_count:
             maximum_count = member_count
         return count_required_confirmations(peer_count, len(registry.acceptors), maximum_count)

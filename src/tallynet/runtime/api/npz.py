@@ -18,8 +18,7 @@ _MAX_OVERHEAD_BYTES = 4_096  # of the archive and its arrays' headers
 class NpzEncoder:
     """Encodes one large tally at a time. Equal requests share a body while any of them sends it."""
 
-    def __init__(self, class_count: int) -> None:
-        self._class_count = class_count
+    def __init__(self) -> None:
         self._lock = asyncio.Lock()
         self._bodies = weakref.WeakValueDictionary[Hashable, memoryview]()
 
@@ -27,16 +26,17 @@ class NpzEncoder:
         self,
         key: Hashable,
         wait_for_capacity: Callable[[int], Awaitable[None]],
+        class_count: int,
         tally: PagedTally | None = None,
     ) -> memoryview:
         """Return `tally` as a CSR matrix, or a matrix with no rows for None."""
         byte_count = estimate_body_bytes(tally)
         if byte_count <= MAX_SMALL_BODY_BYTES:
-            return _encode_npz(self._class_count, tally)
+            return _encode_npz(class_count, tally)
         async with self._lock:
             if (body := self._bodies.get(key)) is None:
                 await wait_for_capacity(byte_count)
-                body = await run_in_thread(lambda: _encode_npz(self._class_count, tally))
+                body = await run_in_thread(lambda: _encode_npz(class_count, tally))
                 self._bodies[key] = body
             else:
                 await wait_for_capacity(0)  # each further reader keeps the body in transfer longer

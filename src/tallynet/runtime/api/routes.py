@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import time
 import weakref
-from collections.abc import Awaitable, Callable, Hashable
+from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import msgspec
 
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Status, VoteResult, VoteState
 from tallynet.protocol.peer import DEFAULT_TIMING
 from tallynet.protocol.records.keyring import Keyring
@@ -58,8 +59,7 @@ class Routes:
         self._driver = driver
         self._peer = driver.peer
         self._requests = driver.requests
-        self._settings = driver.directory.genesis.settings
-        self._npz_encoder = NpzEncoder(self._settings.class_count)
+        self._npz_encoder = NpzEncoder()
         self._label_bodies = weakref.WeakValueDictionary[tuple[int, str], memoryview]()
 
     def list_routes(self) -> list[Route]:
@@ -84,6 +84,7 @@ class Routes:
             build_peer_status(
                 status,
                 self._driver.directory,
+                self._peer.settings,
                 key_sequence=self._peer.keyring.sequence,
                 storage_error=self._driver.storage_error,
                 lost_label_rounds=lost_label_rounds,
@@ -95,7 +96,7 @@ class Routes:
     async def put_vote(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         timeout_seconds = parse_timeout(request, DEFAULT_VOTE_TIMEOUT_SECONDS)
-        vote = await read_vote(request, self._settings)
+        vote = await read_vote(request, self._get_settings(round_number))
         pending: VoteResult | None = None
         was_decided = round_number <= self._peer.last_decided_round
 
@@ -164,7 +165,7 @@ class Routes:
 
     async def get_tally(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
-        start, stop = parse_row_range(request, self._settings.probe_count)
+        start, stop = parse_row_range(request, self._get_settings(round_number).probe_count)
         deadline = time.monotonic() + (timeout_seconds := parse_timeout(request))
         await self._wait_until_final(0, timeout_seconds)  # until then, its keys may be out of date
         self._check_permission(round_number, permission_text := request.query.get("permission"))
@@ -172,7 +173,7 @@ class Routes:
         def read_tallies() -> list[PagedTally] | None:
             permission = self._check_permission(round_number, permission_text)  # keys can rotate
             if not self._requests.is_retained(round_number):
-                retention = f"only the last {self._settings.retained_round_count} are retained"
+                retention = f"only the last {self._peer.settings.retained_round_count} are retained"
                 raise ApiError(410, "expired", f"round {round_number} has no tally; {retention}")
             if start == stop:
                 return []
@@ -202,7 +203,7 @@ class Routes:
     async def _build_tally_body(
         self,
         request: Request,
-        key: Hashable,
+        key: tuple[int, int, int],
         fetch_tallies: Callable[[float], Awaitable[list[PagedTally]]],
         deadline: float,
     ) -> memoryview:
@@ -216,12 +217,15 @@ class Routes:
                 await request.wait_for_capacity(byte_count)
 
         tallies = await fetch_tallies(deadline)
+        class_count = self._get_settings(key[0]).class_count
         deadline = max(deadline, time.monotonic() + MINIMUM_CAPACITY_WAIT_SECONDS)
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
                 while True:
                     with contextlib.suppress(TimeoutError):
-                        return await self._npz_encoder.encode_tally(key, require_capacity, *tallies)
+                        return await self._npz_encoder.encode_tally(
+                            key, require_capacity, class_count, *tallies
+                        )
                     try:
                         async with asyncio.timeout(TALLY_RELEASE_SECONDS):
                             await request.wait_for_capacity(byte_count)
@@ -279,20 +283,24 @@ class Routes:
     async def get_openapi(self, _: Request) -> Response:
         return build_json_response(build_openapi_document())
 
+    def _get_settings(self, round_number: int) -> Settings:
+        return self._peer.keyring.get_settings(round_number)
+
     def _check_permission(self, round_number: int, text: str | None) -> TallyPermission | None:
         try:
             permission = TallyPermission.parse_text(text) if text else None
         except ValueError as error:
             raise ApiError(403, "permission_required", str(error)) from error
+        minimum_label_votes = self._get_settings(round_number).minimum_label_votes
         if not self._requests.is_tally_permitted(round_number, permission):
             message = (
-                f"labels need {self._settings.minimum_label_votes} votes, so the tally needs the "
+                f"labels need {minimum_label_votes} votes, so the tally needs the "
                 f"operator's permission for round {round_number} and peer "
                 f"{self._driver.directory.config.member.index}; `tallynet round permit` signs it"
             )
             raise ApiError(403, "permission_required", message)
         # Where none is needed, its signature and values are unchecked, so no other peer gets it.
-        return permission if self._settings.minimum_label_votes > 1 else None
+        return permission if minimum_label_votes > 1 else None
 
     async def _wait_until_final(self, round_number: int, timeout_seconds: float) -> bool:
         """Return whether the round became final in time. Raise if the peer is catching up."""
@@ -353,8 +361,9 @@ class Routes:
         return ApiError(503, "catching_up", f"the peer is catching up: {explanation}")
 
 
-def build_peer_status(status: Status, directory: PeerDirectory, **fields: Any) -> PeerStatus:
-    settings = directory.genesis.settings
+def build_peer_status(
+    status: Status, directory: PeerDirectory, settings: Settings, **fields: Any
+) -> PeerStatus:
     return PeerStatus(
         **msgspec.structs.asdict(status),
         intermittent=directory.config.member.is_intermittent,

@@ -38,7 +38,6 @@ class PhoneActivity:
     ) -> None:
         self._clock = environment.clock
         self._timing = environment.identity.timing
-        self._round_count = environment.identity.settings.expire_after_rounds
         self._disk = disk
         self._history = history
         self._finality = finality
@@ -47,6 +46,10 @@ class PhoneActivity:
         self._first_round, self._height = decode_value(row, tuple[int, int]) if row else (0, 0)
         self._idle = NO_PEERS
         self._idle_position = (0, 0)  # the last final round and the height of `_idle`
+
+    @property
+    def _round_count(self) -> int:
+        return self._history.epoch.settings.expire_after_rounds
 
     def record_phones(self, round_number: int, phones: Iterable[int]) -> None:
         """The row is part of the next commit."""

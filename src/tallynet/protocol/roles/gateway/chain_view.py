@@ -4,7 +4,6 @@ from functools import lru_cache
 from typing import TypeVar
 
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.genesis import Settings
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.roles.gateway.answers import RefusalError
 from tallynet.protocol.roles.gateway.vote_id_index import VoteIdIndex
@@ -39,10 +38,7 @@ _Request = TypeVar("_Request", Vote, Confirmation, Presence, Read)
 class ChainView:
     """Its methods need a server list. A `round_number` must be decided, unless noted."""
 
-    def __init__(
-        self, settings: Settings, history: History, finality: Finality, states: HeightStates
-    ) -> None:
-        self.task = Task(settings.probe_count, settings.class_count, settings.task_digest)
+    def __init__(self, history: History, finality: Finality, states: HeightStates) -> None:
         self._history = history
         self._finality = finality
         self.vote_ids = VoteIdIndex(history, states)
@@ -56,7 +52,12 @@ class ChainView:
 
     def get_status(self) -> Status:
         epoch, last_final_round = self._history.epoch, self._finality.last_final_round
-        return Status(last_final_round, self._history.last_final_round, epoch.attempt, self.task)
+        task = epoch.settings.task
+        return Status(last_final_round, self._history.last_final_round, epoch.attempt, task)
+
+    def get_task(self, round_number: int) -> Task:
+        """The round may be the open one."""
+        return self._history.get_settings(round_number).task
 
     def check_network(self, statement: Statement) -> None:
         if statement.network_id != (expected := self.server_list.network_id):
@@ -146,5 +147,5 @@ class ChainView:
             final.count_exponents_digest or NO_DIGEST,
             len(final.participants),
             len(self._history.build_registry(decision.height).members),
-            self.task,
+            self.get_task(round_number),
         )

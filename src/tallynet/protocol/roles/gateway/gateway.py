@@ -60,7 +60,7 @@ class Gateway:
                 return "this server is catching up"
             return "this server reaches no quorum" if lacks_quorum() else ""
 
-        view = ChainView(environment.identity.settings, history, finality, height_states)
+        view = ChainView(history, finality, height_states)
         evidence = Evidence(disk, history, view)
         self._collector = collector = CertificateCollector(environment, detector, history, view)
         results = Results(environment, disk, labels, view, collector, list_lost_rounds)

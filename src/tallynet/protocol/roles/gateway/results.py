@@ -16,7 +16,7 @@ from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.voter_protocol.bodies import Transfer
 from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.codec import PayloadCodec
-from tallynet.voter_protocol.statements import DecidedResult, FinalResult, Result
+from tallynet.voter_protocol.statements import DecidedResult, FinalResult, Result, Task
 
 # Anyone can ask for any round, and one that is not cached costs tens of milliseconds.
 COLD_READS_PER_SECOND, COLD_READ_BURST = 4, 32
@@ -48,10 +48,14 @@ class Results:
         self._get_payload = lru_cache(2 * CACHED_ROUND_COUNT)(self._encode_labels)
         self._get_codec = lru_cache(3)(self._build_codec)
 
-    def find_codec(self, base_round: int) -> PayloadCodec | None:
-        """Return None if the labels of `base_round` are not here."""
-        has_base = base_round == 0 or self._labels.read_labels(base_round) is not None
-        return self._get_codec(base_round) if has_base else None
+    def find_codec(self, round_number: int, base_round: int) -> PayloadCodec | None:
+        """Return None if the labels of `base_round` are not here, or are of another task."""
+        task = self._view.get_task(round_number)
+        if base_round and (
+            self._view.get_task(base_round) != task or self._labels.read_labels(base_round) is None
+        ):
+            return None
+        return self._get_codec(task, base_round)
 
     def get_payload(self, round_number: int, has_base: bool) -> tuple[Transfer, bytes]:
         return self._get_payload(round_number, has_base and round_number > 1)
@@ -115,9 +119,9 @@ class Results:
         if round_number < self._view.get_status().last_final_round - 1:
             self._cold_reads.take_token(None, self._clock.now)
 
-    def _build_codec(self, base_round: int) -> PayloadCodec:
+    def _build_codec(self, task: Task, base_round: int) -> PayloadCodec:
         base = self._labels.read_labels(base_round) if base_round else None
-        return PayloadCodec(self._view.task, None if base is None else base.vector)
+        return PayloadCodec(task, None if base is None else base.vector)
 
     def _encode_labels(self, round_number: int, has_base: bool) -> tuple[Transfer, bytes]:
         self.limit_cold_read(round_number)
@@ -129,7 +133,7 @@ class Results:
         payloads = {
             base_round: codec.encode_payload(labels)
             for base_round in ((0, round_number - 1) if has_base else (0,))
-            if (codec := self.find_codec(base_round)) is not None
+            if (codec := self.find_codec(round_number, base_round)) is not None
         }
         base_round, payload = min(payloads.items(), key=lambda item: len(item[1]))
         return Transfer.describe_payload(payload, base_round), payload

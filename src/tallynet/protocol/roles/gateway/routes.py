@@ -255,7 +255,7 @@ class Routes:
     def _decode_vote(self, vote: Vote, base_round: int, payload: bytes) -> Vector:
         if base_round not in (0, vote.round_number - 1):
             raise FormatError(f"base_round is {base_round}; expected 0 or {vote.round_number - 1}")
-        if (codec := self._results.find_codec(base_round)) is None:
+        if (codec := self._results.find_codec(vote.round_number, base_round)) is None:
             raise RefusalError("unknown_base", f"the labels of round {base_round} are lost")
         vector = codec.decode_payload(payload).vector
         if compute_vector_digest(vector) != vote.vote_digest:

@@ -110,7 +110,12 @@ class CellLeader:
         self._closing = ClosingPolicy(environment, self._tracker, self._presence)
         self._progress = ProgressAnnouncer(environment, detector, self._presence.acceptors)
         self._reports = ReportSender(
-            environment, detector, router, len(self._presence.acceptors), has_proposal
+            environment,
+            detector,
+            router,
+            len(self._presence.acceptors),
+            epoch.settings.quorum_percent,
+            has_proposal,
         )
         self._uplinks: Uplinks = {}
         self._claims: dict[int, VoteId] = {}  # by voter: the vectors that wait for `SlotFree`

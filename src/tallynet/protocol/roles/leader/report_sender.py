@@ -24,6 +24,7 @@ class ReportSender:
         detector: FailureDetector,
         router: Router,
         acceptor_count: int,
+        quorum_percent: int,
         has_proposal: Callable[[], bool],
     ) -> None:
         """`acceptor_count` is that of the cell."""
@@ -32,7 +33,7 @@ class ReportSender:
         self._detector = detector
         self._router = router
         self._has_proposal = has_proposal
-        quorum = compute_share(acceptor_count, environment.identity.settings.quorum_percent)
+        quorum = compute_share(acceptor_count, quorum_percent)
         self._max_unreachable_count = acceptor_count - quorum
         self._request = PendingRequest(detector)
         self.blocked_proposers = BlockedProposers(environment)

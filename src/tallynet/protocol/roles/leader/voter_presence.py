@@ -35,7 +35,7 @@ class VoterPresence:
         self._is_restarted = is_restarted
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._settings = environment.identity.settings
+        self._settings = epoch.settings
         self._timing = timing = environment.identity.timing
         # A voter dials once its failure detector has found that its connection is broken. An idle
         # one starts to look at its next heartbeat.

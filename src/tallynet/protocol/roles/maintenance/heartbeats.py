@@ -452,10 +452,8 @@ class Heartbeats:
                     self._outbox.send_message(sender, reply)
 
     def _is_below_quorum(self, count: int | None) -> bool:
-        registry = self._history.epoch.registry
-        return count is not None and count < registry.compute_decision_quorum(
-            self._identity.settings
-        )
+        epoch = self._history.epoch
+        return count is not None and count < epoch.registry.compute_decision_quorum(epoch.settings)
 
     def _list_reports(self, served: _ServedNode, child: int) -> dict[int, _Report]:
         """Return the unexpired reports by sender, and discard the others."""

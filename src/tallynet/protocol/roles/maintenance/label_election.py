@@ -24,12 +24,10 @@ class LabelElection:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
-        self._settings = settings = environment.identity.settings
         self._timing = environment.identity.timing
         self._history = history
         self._labels = labels
         self._sums = sums
-        self._bounds = split_range(0, settings.probe_count, min(RANGE_COUNT, settings.probe_count))
         self._stored: Sum | None = None
         self._parts: list[Labels] = []  # of `_stored`, by range
         self._retry_times: dict[int, float] = {}  # by round whose sum could not be read
@@ -58,8 +56,10 @@ class LabelElection:
         return None
 
     def _elect_next_range(self, stored: Sum) -> None:
-        start, stop = self._bounds[len(self._parts) : len(self._parts) + 2]
-        tally, settings = self._sums.demand_rows(stored, start, stop), self._settings
+        settings = self._history.get_settings(stored.round_number)
+        bounds = split_range(0, settings.probe_count, min(RANGE_COUNT, settings.probe_count))
+        start, stop = bounds[len(self._parts) : len(self._parts) + 2]
+        tally = self._sums.demand_rows(stored, start, stop)
         if isinstance(tally, PagedTally):
             rule = (settings.first_averaged_probe, settings.minimum_label_votes)
             self._parts.append(run_steps(tally.elect_labels(*rule)))

@@ -29,7 +29,7 @@ class BlockedLeaders:
         self._index = environment.identity.index
         self._detector = detector
         self._epoch = epoch
-        self._quorum = epoch.registry.compute_decision_quorum(environment.identity.settings)
+        self._quorum = epoch.registry.compute_decision_quorum(epoch.settings)
         self._expiries: dict[_View, float] = {}
 
     def add_report(self, report: CellReport) -> None:

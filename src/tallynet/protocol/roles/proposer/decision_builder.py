@@ -50,7 +50,7 @@ class DecisionBuilder:
     ) -> None:
         self._clock = environment.clock
         self._index = environment.identity.index
-        self._settings = environment.identity.settings
+        self._settings = history.epoch.settings
         self._timing = environment.identity.timing
         self._incumbents = environment.incumbents
         self._history = history

@@ -21,7 +21,7 @@ _QUORUM_TIME_KEY = Key(Table.QUORUM_TIME, 0)
 
 class ParticipationTarget:
     def __init__(self, environment: Environment, disk: Disk, epoch: Epoch) -> None:
-        settings, registry = environment.identity.settings, epoch.registry
+        settings, registry = epoch.settings, epoch.registry
         self._clock = environment.clock
         self._timeout_seconds = settings.target_timeout_seconds
         self._disk = disk

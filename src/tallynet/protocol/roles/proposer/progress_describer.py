@@ -24,7 +24,7 @@ class ProgressDescriber:
         self, environment: Environment, epoch: Epoch, router: Router, supervisor: Supervisor
     ) -> None:
         self._clock = environment.clock
-        self._settings = environment.identity.settings
+        self._settings = epoch.settings
         self._epoch = epoch
         self._router = router
         self._supervisor = supervisor

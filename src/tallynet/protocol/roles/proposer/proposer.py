@@ -79,7 +79,7 @@ class Proposer:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
-        self._settings = environment.identity.settings
+        self._settings = height_state.epoch.settings
         self._timing = environment.identity.timing
         self.supervisor = Supervisor(
             environment, detector, disk, height_state, router, tally_timeout_seconds

@@ -45,7 +45,7 @@ class Recovery:
     def __init__(self, environment: Environment, epoch: Epoch) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._settings = environment.identity.settings
+        self._settings = epoch.settings
         self._epoch = epoch
         self._plan: RecoveryPlan | None = None
         self._expiry = -math.inf

@@ -55,7 +55,7 @@ class Supervisor:
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._settings = environment.identity.settings
+        self._settings = height_state.epoch.settings
         self._timing = environment.identity.timing
         self._epoch = height_state.epoch
         registry = height_state.epoch.registry

@@ -87,9 +87,7 @@ class Voter:
         self._absent = NO_PEERS  # according to the cell's leader
         self._view_time = self._clock.now
         self._active_leaders = NO_PEERS  # those that have reported the round's progress
-        self._decision_quorum = epoch.registry.compute_decision_quorum(
-            environment.identity.settings
-        )
+        self._decision_quorum = epoch.registry.compute_decision_quorum(epoch.settings)
         self._denial_times: dict[int, float] = {}  # by leader: since when it reports no quorum
         self._synced_digest = b""  # of the vote that was fsynced last
         self._vector: Vector | None = None  # of `_saved`, unless that was read from the disk

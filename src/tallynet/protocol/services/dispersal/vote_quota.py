@@ -17,10 +17,14 @@ _MAX_HEADER_BYTES = 256
 
 class VoteQuota:
     def __init__(
-        self, environment: Environment, slice_count: int, stored_votes: Iterable[tuple[int, VoteId]]
+        self,
+        environment: Environment,
+        probe_count: int,
+        slice_count: int,
+        stored_votes: Iterable[tuple[int, VoteId]],
     ) -> None:
         self._outbox = environment.outbox
-        slice_length = environment.identity.settings.probe_count // slice_count + 1
+        slice_length = probe_count // slice_count + 1
         self._max_fragment_bytes = _MAX_BYTES_PER_PROBE * slice_length + _MAX_HEADER_BYTES
         self._vote_ids: defaultdict[int, list[VoteId]] = defaultdict(list)  # by voter
         for voter, vote_id in stored_votes:

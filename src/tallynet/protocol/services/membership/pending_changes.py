@@ -70,7 +70,7 @@ class PendingChanges:
         self.key_orders: tuple[KeyOrder, ...] = ()  # a decision always applies them
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._settings = environment.identity.settings
+        self._settings = epoch.settings
         self._timing = environment.identity.timing
         self._height = epoch.height
         self._registry = epoch.registry

@@ -50,7 +50,7 @@ class Relay:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
-        self._settings = environment.identity.settings
+        self._settings = epoch.settings
         self._timing = environment.identity.timing
         self._detector = detector
         self._height = epoch.height

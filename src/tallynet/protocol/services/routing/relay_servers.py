@@ -25,7 +25,7 @@ class RelayServers:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
-        self._chunk_bytes = environment.identity.settings.relay_chunk_bytes
+        self._chunk_bytes = epoch.settings.relay_chunk_bytes
         self._detector = detector
         self._layout = epoch.layout
 

@@ -32,7 +32,7 @@ class Router:
         self._height = epoch.height
         self._layout = epoch.layout
         self._is_server = epoch.is_server
-        self._radix = environment.identity.settings.merge_radix
+        self._radix = epoch.settings.merge_radix
         self.all_cells = PeerSet.from_range(0, len(epoch.layout.cells))
         self.top_level = 1
         while self._radix**self.top_level < len(epoch.layout.cells):

@@ -93,7 +93,7 @@ class HeightStates:
         self._blobs = blobs
         self.connections = VoterConnections(environment, detector, history)
         self._work = WorkQueue(environment.clock)
-        self.stored_sums = StoredSums(environment, blobs, self._create_work_group)
+        self.stored_sums = StoredSums(environment, history, blobs, self._create_work_group)
         self._ledger_sums = LedgerSums(
             environment, history, self._create_work_group, self._demand_batch_rows, self.stored_sums
         )
@@ -106,14 +106,13 @@ class HeightStates:
 
     def create_empty_states(self) -> "HeightStates":
         """Return states without any stored vote, which therefore need no labels."""
-        settings = self._environment.identity.settings
         return HeightStates(
             self._environment,
             self._detector,
             Disk(EmptyStorage()),
             self._random,
             self._history,
-            lambda _: VectorCodec(settings.probe_count, settings.class_count, None),
+            lambda epoch: VectorCodec(epoch.settings.probe_count, epoch.settings.class_count, None),
             self._blobs,
         )
 
@@ -162,7 +161,7 @@ class HeightStates:
         runner = self._get_runner(height, None)
         if runner is None or (output := runner.demand_fold(is_substitute_allowed)) is None:
             return None
-        ledger, radix = plan.ledger, self._environment.identity.settings.gather_radix
+        ledger, radix = plan.ledger, plan.epoch.settings.gather_radix
         digest = expected_digest = compute_root_digest(output, radix)
         if isinstance(outcome := self._history.get_decision(height).outcome, Final):
             ledger = self._history.get_ledger(ledger.round_number)

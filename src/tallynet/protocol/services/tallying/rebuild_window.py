@@ -18,7 +18,7 @@ class RebuildWindow:
     def __init__(self, environment: Environment, store: VoteStore, blobs: BlobStore) -> None:
         self._clock = environment.clock
         self._timing = environment.identity.timing
-        self._probe_count = environment.identity.settings.probe_count
+        self._probe_count = store.epoch.settings.probe_count
         self._store = store
         self._blobs = blobs
         self._request_times: dict[tuple[VoteKey, int], float] = {}  # by vote and slice index

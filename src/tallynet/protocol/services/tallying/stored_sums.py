@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.transfer_gate import TransferGate
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.records import manifest as manifests
@@ -75,11 +76,15 @@ class StoredSums:
     """Overlapping reads share their parts, so memory holds at most one copy of a sum."""
 
     def __init__(
-        self, environment: Environment, blobs: BlobStore, create_work_group: WorkGroupFactory
+        self,
+        environment: Environment,
+        history: History,
+        blobs: BlobStore,
+        create_work_group: WorkGroupFactory,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._settings = environment.identity.settings
+        self._history = history
         self._timing = environment.identity.timing
         self._blobs = blobs
         self._create_work_group = create_work_group
@@ -151,7 +156,8 @@ class StoredSums:
             blobs.append(data)
 
         def decode_blobs() -> Steps[None]:
-            tally = state.tallies[part] = decode_part(part, blobs, voter_count, self._settings)
+            settings = self._history.get_settings(round_number)
+            tally = state.tallies[part] = decode_part(part, blobs, voter_count, settings)
             self._outbox.notify_progress()
             self._clock.schedule_check(self._clock.now)
             yield CODEC_NANOSECONDS * len(tally.classes)

@@ -73,7 +73,7 @@ class TaskRunner:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
-        self._settings = environment.identity.settings
+        self._settings = store.epoch.settings
         self._timing = environment.identity.timing
         self._detector = detector
         self._epoch = store.epoch
