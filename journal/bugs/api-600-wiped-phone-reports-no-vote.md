@@ -1,8 +1,11 @@
-# api-600: a wiped phone is ready and reports no vote
+# api-600: a wiped phone was ready and reported no vote
 
-It is open. The [review of the ported tests](../decisions/ported-fault-tests.md) found it: a port had moved an assertion on the status behind a second submit.
-
-A phone's vote is admitted, a checkpoint lists it, and the phone restarts with an empty disk. Once it is ready, its status has `vote: none`; while it ran a peer, it had `admitted`.
-The vote still counts: the same vector is acknowledged, after which the status is right, and another vector is refused.
-
-The cause was not traced, and no fix was tried. `test_ready_voter_that_missed_its_admission_reports_it[False]` is expected to fail.
+- **Found by:** the [review of the ported tests](../decisions/ported-fault-tests.md). A port had moved an assertion on the status behind a second submit.
+- **Symptom:** A phone's vote was admitted, and the phone restarted with an empty disk. Once ready, its status had `vote: none`, although the vote counted.
+- **Cause:** A phone derived that field from its own receipts alone. A peer also reads the ledger, which a phone does not hold, and no answer of a gateway named the phone's vote.
+- **Fix:** The answer to a presence has an `admission` section. A listed vote comes from the ledger. For a vote of the current height, each server remembers the phones whose receipts
+  it has signed, and adds that to its signature of the `Freshness`. Two quorums of a list intersect, so the gateway knows of every receipt before the phone is ready. It costs no message.
+- **Limit:** That memory is not stored. If every server in the intersection has restarted within the height, the report comes with the decision that lists the vote, as on a peer.
+- **Rejected:** A field of `Freshness`: the signers know different admissions, so no quorum would sign one statement. A query to the cell's leader: a blocked cell would keep phones from
+  becoming ready, and so from reading labels, and each start of a phone would wake a leader.
+- **Tests:** `test_ready_voter_that_missed_its_admission_reports_it` and `test_wiped_phone_reports_a_vote_that_no_decision_lists_yet`.

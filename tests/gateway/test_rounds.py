@@ -416,13 +416,13 @@ def test_participation_has_the_counted_vote_id_after_an_abort_has_released_anoth
     assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1, 1)).statement == reply.statement
 
 
-def test_old_round_has_participations_without_vote_ids():
+def test_old_round_has_participations_with_vote_ids():
     fleet = Fleet()
-    for round_number in range(1, INDEXED_ROUND_COUNT + 2):
-        fleet.run_round(round_number)
+    rounds = [fleet.run_round(number) for number in range(1, INDEXED_ROUND_COUNT + 2)]
     phone = fleet.phones[0]
     old, recent = (fleet.confirm_result([phone], round_number)[0] for round_number in (1, 2))
-    assert old.is_counted and old.vote_id == NO_VOTE_ID != recent.vote_id
+    assert old.is_counted
+    assert [old.vote_id, recent.vote_id] == [item.counted[phone.index] for item in rounds[:2]]
     assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1)).code == "round_closed"
 
 

@@ -154,12 +154,7 @@ def restart_voter_that_missed_its_admission(has_disk):
     return simulation, phone
 
 
-WIPED_PHONE_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="api-600: a wiped phone reports no vote"
-)
-
-
-@pytest.mark.parametrize("has_disk", [True, pytest.param(False, marks=WIPED_PHONE_MARK)])
+@pytest.mark.parametrize("has_disk", [True, False])
 def test_ready_voter_that_missed_its_admission_reports_it(has_disk):
     simulation, phone = restart_voter_that_missed_its_admission(has_disk)
     assert get_status(simulation, phone).vote == "admitted"

@@ -5,21 +5,27 @@ from msgspec.structs import replace
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import VoteState
+from tallynet.protocol.messages.gateway import PhoneAdmissions
 from tallynet.protocol.messages.relay import RelayChunk, RelayRequest
 from tallynet.protocol.roles.gateway.routes import Routes
+from tallynet.protocol.roles.gateway.vote_id_index import VoteIdIndex
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.scenario import build_member
+from tallynet.voter_protocol.statements import NO_VOTE_ID
 from tests.simulation.support import (
     FIXED_RATES,
     PROBE_COUNT,
     TIMEOUT_SECONDS,
     admit_votes,
+    cut_links,
     get_status,
     join_peers,
     list_abort_reasons,
     list_checkpoints,
     poll_vote,
     read_tally,
+    run_round,
+    start_fleet,
     start_network,
     start_peers,
     wait_for_answer,
@@ -146,6 +152,61 @@ def test_restored_phone_does_not_refuse_its_counted_vector_while_another_is_pend
 
     assert wait_for_answer(simulation, 3, first, round_number=2) is VoteState.ACKNOWLEDGED
     assert poll_vote(simulation, 3, second, round_number=2) is VoteState.PENDING  # vote-571
+
+
+@pytest.mark.parametrize("has_gateway_signed", [True, False])
+def test_wiped_phone_reports_a_vote_that_no_decision_lists_yet(has_gateway_signed):
+    """api-600"""
+    simulation, servers, (phone, other_phone, *_) = start_fleet(7, 14)
+    gateway = max(set(servers) - {get_status(simulation, 0).cell_leader})
+
+    def lose_admissions(_, destination, frame):
+        if destination == gateway and not has_gateway_signed:
+            frame[:] = [message for message in frame if type(message) is not PhoneAdmissions]
+
+    simulation.hooks.on_send.insert(0, lose_admissions)
+    admit_votes(simulation, [phone])
+    simulation.wipe_peer(phone)
+    cut_links(simulation, [phone], set(servers) - {gateway})
+    start_peers(simulation, [phone])
+
+    assert not simulation.chain.epoch.ledger.voters
+    assert get_status(simulation, phone).vote == "admitted"
+    assert get_status(simulation, other_phone).vote == "none"
+
+
+def test_wiped_phone_recognizes_its_vectors_of_old_and_expired_rounds():
+    simulation, servers, (phone,) = start_fleet(5, 1, retained_round_count=5)
+    for number in range(1, 8):
+        vector = [number % 5] * PROBE_COUNT
+        assert wait_for_answer(simulation, phone, vector, number) is VoteState.ACKNOWLEDGED
+        run_round(simulation, servers)
+        simulation.scheduler.advance_time(5)
+    simulation.scheduler.advance_time(120)
+    simulation.wipe_peer(phone)
+    start_peers(simulation, [phone])
+
+    for number in (1, 3):
+        counted, other = [number] * PROBE_COUNT, [0] * PROBE_COUNT
+        assert wait_for_answer(simulation, phone, other, number) is VoteState.ALREADY_VOTED
+        assert wait_for_answer(simulation, phone, counted, number) is VoteState.ACKNOWLEDGED
+
+
+def test_phone_asks_again_for_a_vote_id_that_no_server_could_find(monkeypatch):
+    simulation, servers, (phone,) = start_fleet(5, 1)
+    vector = [1] * PROBE_COUNT
+    assert wait_for_answer(simulation, phone, vector) is VoteState.ACKNOWLEDGED
+    run_round(simulation, servers)
+    simulation.wipe_peer(phone)
+    monkeypatch.setattr(VoteIdIndex, "fetch_vote_id", lambda *_: NO_VOTE_ID)
+    start_peers(simulation, [phone])
+    assert wait_for_answer(simulation, phone, vector) is VoteState.UNKNOWN
+
+    monkeypatch.undo()
+
+    simulation.wait_until(
+        lambda: poll_vote(simulation, phone, vector) is VoteState.ACKNOWLEDGED, 10, "the vote id"
+    )
 
 
 def test_acknowledged_vote_stays_admitted_while_the_phone_learns_the_decision():

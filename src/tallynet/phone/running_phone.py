@@ -79,7 +79,15 @@ class RunningPhone:
 
     @property
     def vote_state(self) -> Literal["none", "pending", "admitted"]:
-        """Of the round after the last final one."""
+        """Of the round after the last final one. A lost or old disk lacks that vote's receipt."""
+        state, stored = self.state, self._stored_vote_state
+        position = (state.server_list.sequence, self.last_decided_round + 1, self._attempt)
+        is_reported = state.decided_result is None and self._watch.has_admission(*position)
+        return "admitted" if is_reported and stored == "none" else stored
+
+    @property
+    def _stored_vote_state(self) -> Literal["none", "pending", "admitted"]:
+        """According to certificates alone."""
         record = self.state.vote_records.get(self.state.last_final_round + 1, VoteRecord())
         if (result := self.state.decided_result) is not None:
             has_receipt = result.statement.attempt in record.attempts.values()
@@ -101,7 +109,7 @@ class RunningPhone:
             return self._check_decided_vote(round_number, record, attempt)
         if attempt >= self._attempt:
             return VoteResult(VoteState.ACKNOWLEDGED, attempt)
-        is_taken, stored_digest = self.vote_state == "admitted", self._get_vote_digest()
+        is_taken, stored_digest = self._stored_vote_state == "admitted", self._get_vote_digest()
         if stored_digest is None and not is_taken:
             task = self._credentials.task
             payload = PayloadCodec(task).encode_payload(Labels(vector))
@@ -158,22 +166,21 @@ class RunningPhone:
         return self._vote_digest[1]
 
     def _find_voted_round(self) -> int:
-        return self.state.last_final_round + (self.vote_state == "admitted")
+        return self.state.last_final_round + (self._stored_vote_state == "admitted")
 
     def _check_decided_vote(
         self, round_number: int, record: VoteRecord, attempt: int
     ) -> VoteResult:
         if attempt:
             return VoteResult(VoteState.ACKNOWLEDGED, attempt)
-        if record.is_counted is None:
-            if round_number <= self.state.last_final_round:  # otherwise a visit confirms it
-                fetch = partial(self._fetch_participation, round_number)
-                self._start_fetch(("participation", round_number), fetch)
-            return VoteResult(VoteState.PENDING)
-        if not record.is_counted:
-            return VoteResult(VoteState.ROUND_CLOSED)
-        is_known = record.final_attempt in record.attempts.values()
-        return VoteResult(VoteState.ALREADY_VOTED if is_known else VoteState.UNKNOWN)
+        if record.is_complete:
+            return VoteResult(
+                VoteState.ALREADY_VOTED if record.is_counted else VoteState.ROUND_CLOSED
+            )
+        if round_number <= self.state.last_final_round:  # otherwise a visit confirms it
+            fetch = partial(self._fetch_participation, round_number)
+            self._start_fetch(("participation", round_number), fetch)
+        return VoteResult(VoteState.UNKNOWN if record.is_counted else VoteState.PENDING)
 
     def _read_stored_labels(self, round_number: int) -> FinalLabels | None:
         with contextlib.suppress(OperatorError):  # the file is damaged, and is fetched again
@@ -205,6 +212,9 @@ class RunningPhone:
     async def _fetch_participation(self, round_number: int, session: Session, url: str) -> bool:
         certificate = await fetch_old_result(session, url, round_number)
         await Confirmer(session).confirm_result(url, certificate)
+        if not self.state.get_vote_record(round_number).is_complete:
+            self._platform.notify_progress()
+            await self._platform.sleep(RETRY_DELAY_SECONDS)  # a server with the id may return
         return True
 
     async def _watch_network(self) -> None:

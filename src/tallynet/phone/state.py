@@ -64,6 +64,11 @@ class VoteRecord(Struct, array_like=True):
     is_counted: bool | None = None  # None until a `Participation` has arrived
     final_attempt: int = 0
 
+    @property
+    def is_complete(self) -> bool:
+        """Whether it shows that the result counts no vote, or which one."""
+        return self.is_counted is False or self.final_attempt in self.attempts.values()
+
 
 class SavedSlices(Struct, frozen=True):
     """A vote in the encoding of a peer, which needs the labels of `reference_round` unless 0."""

@@ -27,7 +27,15 @@ MAX_ENVELOPE_BYTES = 128 * 1024  # all sections of a body, except the payload
 
 _SERVER_LIST_TAG = 2
 # The other sections occur at most once.
-_SECTIONS = {1: "signed", 3: "status", 6: "evidence", 7: "response", 4: "transfer", 5: "payload"}
+_SECTIONS = {
+    1: "signed",
+    3: "status",
+    6: "evidence",
+    7: "response",
+    8: "admission",
+    4: "transfer",
+    5: "payload",
+}
 
 _Value = TypeVar("_Value")
 
@@ -67,12 +75,22 @@ class Response(Record, frozen=True):
     content_type: str
 
 
+class Admission(Record, frozen=True):
+    """One server's unsigned report that an attempt has admitted a vote of the phone."""
+
+    FIELDS = (POSITIVE, POSITIVE)
+
+    round_number: int
+    attempt: int
+
+
 _RECORD_TYPES: dict[str, type[Record]] = {
     "signed": Signed,
     "status": Status,
     "evidence": Signed,
     "transfer": Transfer,
     "response": Response,
+    "admission": Admission,
 }
 
 
@@ -82,6 +100,7 @@ class Body(Struct, frozen=True, kw_only=True):
     status: Status | None = None
     evidence: Signed | None = None
     response: Response | None = None
+    admission: Admission | None = None
     transfer: Transfer | None = None
     payload: bytes | None = None
 

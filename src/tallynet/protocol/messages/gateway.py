@@ -53,6 +53,8 @@ class SignatureRequest(Message, tag=114):
 
 class SignatureReply(Message, tag=115):
     signatures: list[tuple[bytes, bytes]]  # each statement, with the sender's signature
+    # The round, the attempt and the voter, for each signed `Freshness` of a phone with a vote.
+    admissions: tuple[tuple[RoundNumber, RoundNumber, PeerIndex], ...] = ()
 
 
 class RunningPhones(AttemptMessage, tag=116):

@@ -5,6 +5,7 @@ from typing import TypeVar
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.replication.finality import Finality
+from tallynet.protocol.roles.gateway.admitted_phones import AdmittedPhones
 from tallynet.protocol.roles.gateway.answers import RefusalError
 from tallynet.protocol.roles.gateway.vote_id_index import VoteIdIndex
 from tallynet.protocol.services.tallying.height_states import HeightStates
@@ -42,6 +43,7 @@ class ChainView:
         self._history = history
         self._finality = finality
         self.vote_ids = VoteIdIndex(history, states)
+        self.admitted_phones = AdmittedPhones(history)
         # A decision grows with the fleet, so no request may decode or hash one.
         self.get_decision_hash = lru_cache(CACHED_ROUND_COUNT)(self._compute_decision_hash)
         self._get_result = lru_cache(CACHED_ROUND_COUNT)(self._build_result)

@@ -15,6 +15,7 @@ from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.gateway import SignatureReply, SignatureRequest
 from tallynet.protocol.roles.gateway.answers import CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
+from tallynet.voter_protocol.bodies import Admission
 from tallynet.voter_protocol.certificates import Signature, Signed
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.keys import verify_signature
@@ -96,6 +97,9 @@ class CertificateCollector:
             callback(outcome)
 
     def handle_reply(self, sender: int, reply: SignatureReply) -> None:
+        for round_number, attempt, voter in reply.admissions:
+            admission = Admission(round_number, attempt)
+            self._view.admitted_phones.add_voter(reply.height, admission, voter)
         for statement, signature in reply.signatures if self._collections else ():
             with contextlib.suppress(FormatError):  # a later release may have further types
                 decoded = decode_statement(statement, *_STATEMENT_TYPES)

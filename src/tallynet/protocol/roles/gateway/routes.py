@@ -264,7 +264,7 @@ class Routes:
 
     def _handle_presence(self, request: _Request) -> None:
         def send_status() -> None:
-            self._send_body(request, 200, status=self._view.get_status())
+            self._send_body(request, 200, **self._build_presence_sections(presence))
 
         signed, parameters = require_section(request.body.signed, "signed"), request.parameters
         self._check_availability()
@@ -293,9 +293,9 @@ class Routes:
 
         def send_outcome(outcome: Signed | RefusalError) -> None:
             if outcome is round_ended:
-                self._send_body(request, 200, status=self._view.get_status())
+                self._send_body(request, 200, **self._build_presence_sections(presence))
             else:
-                self._send_certificate(request, outcome, status=self._view.get_status())
+                self._send_certificate(request, outcome, **self._build_presence_sections(presence))
 
         self._collector.check_capacity()
         self._phone_limiter.take_token(presence.voter, self._clock.now)
@@ -304,6 +304,11 @@ class Routes:
         ask_signers = self._collector.create_sender(partial(SignatureRequest, freshness=(entry,)))
         round_ended = RefusalError("unavailable", f"round {subject.round_number} has become final")
         self._collector.collect_certificate(subject, send_requests, send_outcome)
+
+    def _build_presence_sections(self, presence: Presence) -> dict[str, Any]:
+        admission = self._view.admitted_phones.find_admission(presence.voter)
+        is_new = admission is not None and admission.round_number > presence.voted_round
+        return {"status": self._view.get_status(), "admission": admission if is_new else None}
 
     def _handle_read(self, request: _Request) -> None:
         """A phone that has only a ticket may be any install, and gets no list of the members."""

@@ -3,7 +3,7 @@
 import contextlib
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from tallynet.consensus.peer_set import PeerSet
@@ -20,6 +20,7 @@ from tallynet.protocol.roles.gateway.activity import PhoneActivity
 from tallynet.protocol.roles.gateway.answers import RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.evidence import Evidence
+from tallynet.voter_protocol.bodies import Admission
 from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.keys import SigningKey
@@ -79,6 +80,9 @@ class Signer:
         if self.explain_refusal() or not BOOTSTRAP_HEIGHT < height <= history.height:
             return
         position = history.epoch if height == history.height else history.get_decision(height)
+        admission = Admission(position.round_number, position.attempt)
+        for voter in message.admissions:
+            self._view.admitted_phones.add_voter(height, admission, voter)
         receipts = (
             self._view.build_receipt(position.round_number, position.attempt, voter, vote_id)
             for voter, vote_id in message.admissions.items()
@@ -93,7 +97,7 @@ class Signer:
         statements: list[ServerStatement | None] = [view.find_result(*r) for r in request.results]
         statements += (view.fetch_receipt(*item) for item in request.receipts)
         statements += (view.find_freshness(*item) for item in request.freshness)
-        self._sign_after_sync(sender, statements)
+        self._sign_after_sync(sender, statements, [voter for _, voter, _ in request.freshness])
         if request.late_voters:
             self._activity.record_phones(self._history.last_final_round, request.late_voters)
         for encoded in request.confirmations:
@@ -132,11 +136,22 @@ class Signer:
         for gateway, statements in answers.items():
             self._sign_after_sync(gateway, statements)
 
-    def _sign_after_sync(self, gateway: int, statements: Iterable[ServerStatement | None]) -> None:
+    def _sign_after_sync(
+        self, gateway: int, statements: Iterable[ServerStatement | None], phones: Sequence[int] = ()
+    ) -> None:
+        """The reply also tells which of `phones` have a vote in the open attempt."""
         if encoded := [item.encode_record() for item in statements if item is not None]:
-            self._disk.call_after_sync(partial(self._send_signatures, gateway, encoded))
+            self._disk.call_after_sync(partial(self._send_signatures, gateway, encoded, phones))
 
-    def _send_signatures(self, gateway: int, statements: list[bytes]) -> None:
+    def _send_signatures(
+        self, gateway: int, statements: list[bytes], phones: Sequence[int]
+    ) -> None:
         if not self.explain_refusal():
             signatures = [(item, self._key.create_signature(item)) for item in statements]
-            self._outbox.send_message(gateway, SignatureReply(self._history.height, signatures))
+            admissions = tuple(
+                (admission.round_number, admission.attempt, voter)
+                for voter in phones
+                if (admission := self._view.admitted_phones.find_admission(voter))
+            )
+            reply = SignatureReply(self._history.height, signatures, admissions)
+            self._outbox.send_message(gateway, reply)

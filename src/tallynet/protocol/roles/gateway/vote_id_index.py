@@ -1,7 +1,8 @@
-"""The ids of the votes that decisions list, for the recent rounds.
+"""The ids of the votes that decisions list.
 
 Finding one id takes a scan of the round's batches, and the closed set of an old height. Every
 phone asks for its own, so all ids of that closed set are kept: 20 bytes for each index and round.
+Few phones ask about an older round than the indexed ones, so each such request reads the set.
 """
 
 from tallynet.protocol.chain.history import History
@@ -27,12 +28,13 @@ class VoteIdIndex:
     def fetch_vote_id(self, round_number: int, voter: int) -> bytes | None:
         """Return None while it is being fetched. The round is the open one, or decided.
 
-        Return `NO_VOTE_ID` if the round is too old, does not list `voter`, or has lost its id.
+        Return `NO_VOTE_ID` if the round does not list `voter`, or has lost its id.
         """
-        if round_number < self.first_round:
-            return NO_VOTE_ID
         if voter not in (ledger := self._history.get_ledger(round_number)).voters:
             return NO_VOTE_ID
+        if round_number < self.first_round:
+            admissions = self._fetch_admissions(round_number, voter)
+            return None if admissions is None else pad_vote_id(admissions.get(voter, NO_VOTE_ID))
         ids, position = self._get_ids(round_number, ledger.attempt), _locate_id(voter)
         if not any(ids[position]):
             if (admissions := self._fetch_admissions(round_number, voter)) is None:
