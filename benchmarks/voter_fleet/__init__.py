@@ -1,0 +1,1 @@
+"""A fleet of sleeping phones against real servers; see README.md in this directory."""

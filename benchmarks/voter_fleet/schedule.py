@@ -1,0 +1,134 @@
+"""What a run does. Every machine derives its part from the same `Plan`, and they exchange nothing.
+
+The fleet has a virtual clock, which advances with its visits. Peaks and faults use real seconds,
+counted from the start of a stage of a round, which each process observes for itself.
+"""
+
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from tallynet.protocol.genesis import Settings
+from tallynet.voter_protocol.statements import Task
+
+SCHEDULE_DIRECTORY = Path(__file__).with_name("schedules")
+
+Share = Annotated[float, Meta(ge=0, le=1)]
+Positive = Annotated[float, Meta(gt=0)]
+Count = Annotated[int, Meta(ge=1)]
+
+
+def compute_stage(last_final_round: int, is_decided: bool) -> int:
+    """Stage 2r is the voting of round r, and stage 2r + 1 its confirmation."""
+    return 2 * (last_final_round + 1) + is_decided
+
+
+class Event(Struct, kw_only=True, forbid_unknown_fields=True):
+    round: Count
+    stage: Literal["voting", "confirming"] = "voting"
+    offset_seconds: Annotated[float, Meta(ge=0)] = 0.0
+    seconds: Positive
+
+    @property
+    def first_stage(self) -> int:
+        return compute_stage(self.round - 1, self.stage == "confirming")
+
+
+class Peak(Event):
+    """A push notification wakes phones that have a vote or a confirmation to send."""
+
+    factor: Positive = 1.0  # of `Schedule.peak_visits_per_second`
+
+
+class Fault(Event, kw_only=True):
+    """A killed server starts again after `seconds`; a zone is reconnected."""
+
+    action: Literal["kill_leader", "kill_proposer", "kill_server", "cut_zone"]
+    index: int = 0  # of the server or the zone
+
+
+class Schedule(Struct, kw_only=True, forbid_unknown_fields=True):
+    round_count: Count = 1
+    timeout_seconds: Positive = 900.0  # of the whole load
+    visits_per_second: Positive = 300.0  # outside the peaks; it sets the speed of the virtual clock
+    peak_visits_per_second: Positive = 170.0
+    peaks: list[Peak] = []
+    faults: list[Fault] = []
+    zone_count: Count = 3  # server i is in zone i mod `zone_count`
+
+    visits_per_phone_day: Positive = 2.0
+    # The share that is sent of the visits that would only find that nothing is new.
+    idle_visit_share: Annotated[float, Meta(gt=0, le=1)] = 0.1
+    daily_install_share: Share = 0.02
+    daily_uninstall_share: Share = 0.02
+    # With "tickets", the genesis has only servers, and every phone enrolls before round 1.
+    initial_registration: Literal["genesis", "tickets"] = "genesis"
+
+    visit_timeout_seconds: Positive = 60.0
+    interrupted_visit_share: Share = 0.02
+    unjittered_phone_share: Share = 0.1  # these always wait for the whole backoff
+    backlog: Count | None = None  # of a phone that has visited before; a new one passes 1
+
+    model_count: Annotated[int, Meta(ge=64)] = 256  # see `votes.py`
+    settings: dict[str, Any] = {}  # of the genesis
+
+    def __post_init__(self) -> None:
+        for event in (*self.peaks, *self.faults):
+            if event.round > self.round_count:
+                raise ValueError(f"an event has round {event.round} of {self.round_count} rounds")
+        if unknown := self.settings.keys() - set(Settings.__struct_fields__):
+            raise ValueError(f"settings has the unknown fields {sorted(unknown)}")
+        self.build_settings()
+
+    def build_settings(self) -> Settings:
+        return msgspec.convert(self.settings, Settings)
+
+
+class Plan(Struct, kw_only=True):
+    """Servers have the first indices, the initial phones the next, and installs all later ones."""
+
+    phone_count: Count
+    hosts: list[str]
+    seed: int
+    schedule: Schedule
+
+    @property
+    def server_count(self) -> int:
+        return len(self.hosts)
+
+    @property
+    def task(self) -> Task:
+        settings = self.schedule.build_settings()
+        return Task(settings.probe_count, settings.class_count, settings.task_digest)
+
+    def get_zone(self, server: int) -> int:
+        return server % self.schedule.zone_count
+
+
+def load_schedule(name: str, overrides: Sequence[str] = ()) -> Schedule:
+    """`name` is a TOML file, or the stem of one in `schedules/`. An override is a line of TOML."""
+    path = Path(name) if name.endswith(".toml") else SCHEDULE_DIRECTORY / f"{name}.toml"
+    fields = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    for override in map(tomllib.loads, overrides):
+        settings = fields.get("settings", {}) | override.get("settings", {})
+        fields |= override | {"settings": settings}
+    return msgspec.convert(fields, Schedule)
+
+
+class StageClock:
+    """Keeps the Unix time at which this process first saw each stage, or a later one."""
+
+    def __init__(self) -> None:
+        self.start_times: dict[int, float] = {}
+        self.stage = compute_stage(0, False) - 1
+
+    def observe_stage(self, stage: int, now: float) -> None:
+        for reached in range(self.stage + 1, stage + 1):
+            self.start_times[reached], self.stage = now, reached
+
+    def get_start_time(self, event: Event) -> float:
+        return self.start_times.get(event.first_stage, float("inf")) + event.offset_seconds
