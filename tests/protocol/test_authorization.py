@@ -46,7 +46,7 @@ TYPES_BY_ROLES = [
     (ENROLLED, "Ping Pong HistoryRequest LabelsRequest LabelsReply JoinRequest"),
     (ENROLLED, "Decided HistoryPage"),  # the handshake admits only acceptors
     (SERVERS | {"unregistered"}, "Heartbeat"),  # of node 0
-    (REGISTERED, "ChangeRequest FreshnessRequest AttendanceRequest"),
+    (REGISTERED, "ChangeRequest FreshnessRequest AttendanceRequest TunneledMessage"),
     (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
     (
         SERVERS,

@@ -371,20 +371,33 @@ def test_servers_that_reach_only_phones_learn_that_a_round_is_final(server_count
     )
 
 
-SPLIT_GATEWAYS_MARK = pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="hang-600: no gateway can collect a certificate"
-)
-
-
-@pytest.mark.parametrize(
-    ("server_count", "cut_count"),
-    [(3, 1), (6, 1), *(pytest.param(count, 2, marks=SPLIT_GATEWAYS_MARK) for count in (4, 5))],
-)
+@pytest.mark.parametrize(("server_count", "cut_count"), [(3, 1), (6, 1), (4, 2), (5, 2)])
 @pytest.mark.parametrize("step", [1, -1])
 def test_phone_of_split_servers_learns_that_a_round_is_final(server_count, cut_count, step):
     simulation, _ = decide_round_with_split_servers(server_count, cut_count, step)
 
     simulation.wait_until(lambda: list_final_rounds(simulation) == {1}, TIMEOUT_SECONDS, "round 1")
+
+
+@pytest.mark.parametrize(("server_count", "cut_count"), [(4, 2), (5, 2), (7, 3)])
+@pytest.mark.parametrize("step", [1, -1])
+def test_rounds_that_need_the_phones_of_split_servers_become_final(server_count, cut_count, step):
+    """hang-600. The phones start after the split."""
+    simulation, outbound_only, phones = start_mixed_fleet(server_count, 10, 14)
+    simulation.stop_peers(phones)
+    servers = list_proposers(simulation)[::step]
+    cut_both_ways(simulation, servers[:cut_count], servers[cut_count:])
+    simulation.scheduler.advance_time(30)
+    start_peers(simulation, phones)
+
+    for round_number in (1, 2):
+        submit_votes(simulation, range(outbound_only.stop))
+        admit_votes(simulation, phones)
+        simulation.wait_until(
+            lambda number=round_number: list_final_rounds(simulation) == {number},
+            2 * TIMEOUT_SECONDS,
+            "the round",
+        )
 
 
 @pytest.mark.parametrize("is_proposer_cut", [False, True])

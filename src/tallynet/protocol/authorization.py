@@ -296,6 +296,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     gateway.PhoneAdmissions: Sender.is_server,
     gateway.SignatureRequest: Sender.is_server,
     gateway.SignatureReply: Sender.is_server,
+    gateway.TunneledMessage: Sender.is_registered,
     gateway.RunningPhones: Sender.is_server,
     gateway.IdlePhones: Sender.is_server,
     # The choice of a leader.

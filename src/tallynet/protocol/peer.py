@@ -56,7 +56,7 @@ from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
-from tallynet.protocol.roles.gateway.gateway import IGNORING_HANDLERS, Gateway
+from tallynet.protocol.roles.gateway.gateway import Gateway, build_plain_handlers
 from tallynet.protocol.roles.holder.inventory_reporter import InventoryReporter
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.contacts import ContactSearch
@@ -199,6 +199,7 @@ class Peer:
                 self._clock,
                 detector,
                 disk,
+                random,
                 history,
                 self._freshness,
                 self._finality,
@@ -242,7 +243,9 @@ class Peer:
             lambda: self._dispatcher.dispatch_early_messages(),
             retained_label_count,
         )
-        gateway_handlers = self.gateway.handlers if self.gateway else IGNORING_HANDLERS
+        gateway_handlers = (
+            self.gateway.handlers if self.gateway else build_plain_handlers(environment, history)
+        )
         self._inbox = Inbox(
             services,
             self._sequence,

@@ -49,12 +49,23 @@ class SignatureRequest(Message, tag=114):
     confirmations: tuple[bytes, ...] = ()  # each a `Signed` of a phone
     late_voters: tuple[PeerIndex, ...] = ()  # they need no signature, and have not been idle
     freshness: tuple[tuple[RoundNumber, PeerIndex, Nonce], ...] = ()  # of `Freshness` statements
+    # The round, the attempt, the voter and its vote id, as another server has signed them.
+    vote_ids: tuple[tuple[RoundNumber, RoundNumber, PeerIndex, NewVoteId], ...] = ()
 
 
 class SignatureReply(Message, tag=115):
     signatures: list[tuple[bytes, bytes]]  # each statement, with the sender's signature
     # The round, the attempt and the voter, for each signed `Freshness` of a phone with a vote.
     admissions: tuple[tuple[RoundNumber, RoundNumber, PeerIndex], ...] = ()
+
+
+class TunneledMessage(Message, tag=118):
+    """From one listed server to another, through a third peer. See roles/gateway/tunnel.py."""
+
+    source: PeerIndex
+    destination: PeerIndex
+    content: bytes  # an encoded message
+    signature: bytes  # by the listed key of `source`
 
 
 class RunningPhones(AttemptMessage, tag=116):

@@ -8,6 +8,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
@@ -15,11 +17,13 @@ from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.gateway import SignatureReply, SignatureRequest
 from tallynet.protocol.roles.gateway.answers import CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
+from tallynet.protocol.roles.gateway.tunnel import RETRY_DELAY_SECONDS, Tunnel
 from tallynet.voter_protocol.bodies import Admission
 from tallynet.voter_protocol.certificates import Signature, Signed
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.keys import verify_signature
 from tallynet.voter_protocol.statements import (
+    NO_VOTE_ID,
     DecidedResult,
     FinalResult,
     Freshness,
@@ -47,11 +51,17 @@ class _Collection:
     deadline: float
     callbacks: list[CertificateCallback] = field(default_factory=list)
     signatures: dict[int, tuple[bytes, bytes]] = field(default_factory=dict)  # by signer
+    vote_ids: tuple[tuple[int, int, int, bytes], ...] = ()  # for the signers that lack it
 
 
 class CertificateCollector:
     def __init__(
-        self, environment: Environment, detector: FailureDetector, history: History, view: ChainView
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        history: History,
+        view: ChainView,
+        tunnel: Tunnel,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -60,6 +70,7 @@ class CertificateCollector:
         self._detector = detector
         self._history = history
         self._view = view
+        self._tunnel = tunnel
         self._collections: dict[Subject, _Collection] = {}
         self._waiting_count = 0  # of callbacks
 
@@ -78,13 +89,26 @@ class CertificateCollector:
         self._clock.schedule_tick()
         collection.send_requests()
 
-    def create_sender(self, build_request: Callable[[int], SignatureRequest]) -> Callable[[], None]:
+    def create_sender(
+        self, subject: Subject, build_request: Callable[[int], SignatureRequest]
+    ) -> Callable[[], None]:
         """Return a `send_requests` that asks all signers. `build_request` takes the height."""
         request, delay = PendingRequest(self._detector), self._timing.tick_interval_seconds
+        tunnel_time = self._clock.now
+
+        def build_message() -> SignatureRequest:
+            collection = self._collections.get(subject)
+            vote_ids = () if collection is None else collection.vote_ids
+            return replace(build_request(self._history.height), vote_ids=vote_ids)
 
         def send_requests() -> None:
+            nonlocal tunnel_time
+            if self._clock.now >= tunnel_time:
+                tunnel_time = self._clock.now + RETRY_DELAY_SECONDS
+                for signer in self._tunnel.find_destinations():
+                    self._tunnel.send_message(signer, build_message())
             if signers := request.select_recipients(self._history.keyring.listed_servers, delay):
-                message = build_request(self._history.height)
+                message = build_message()
                 for signer in signers:
                     self._outbox.send_message(signer, message)
 
@@ -132,6 +156,14 @@ class CertificateCollector:
         ):
             return
         collection.signatures[signer] = (statement, signature)
+        if isinstance(decoded, Receipt | Participation) and decoded.vote_id != NO_VOTE_ID:
+            number = decoded.round_number
+            attempt = (
+                decoded.attempt
+                if isinstance(decoded, Receipt)
+                else self._history.get_ledger(number).attempt
+            )
+            collection.vote_ids = ((number, attempt, decoded.voter, decoded.vote_id),)
         signatures = tuple(
             Signature(index, value)
             for index, (other, value) in collection.signatures.items()

@@ -1,6 +1,8 @@
 """Connects the parts of a gateway. It lives as long as the process, across heights."""
 
 from collections.abc import Callable, Mapping
+from functools import partial
+from random import Random
 from typing import Any
 
 from tallynet.protocol.chain.history import History
@@ -14,6 +16,7 @@ from tallynet.protocol.messages.gateway import (
     PhoneUploadRequest,
     SignatureReply,
     SignatureRequest,
+    TunneledMessage,
 )
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
@@ -27,14 +30,21 @@ from tallynet.protocol.roles.gateway.presence import PhonePresence
 from tallynet.protocol.roles.gateway.results import Results
 from tallynet.protocol.roles.gateway.routes import Routes
 from tallynet.protocol.roles.gateway.signer import Signer
+from tallynet.protocol.roles.gateway.tunnel import Content, Tunnel, forward_message
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.voter_protocol.keys import SigningKey
 
-# Of a peer that is no gateway. A server list can name it all the same.
-IGNORING_HANDLERS: dict[type, Callable[[int, Any], None]] = dict.fromkeys(
-    (PhoneUploadRequest, PhoneAdmissions, SignatureRequest, SignatureReply), lambda *_: None
-)
+
+def build_plain_handlers(
+    environment: Environment, history: History
+) -> dict[type, Callable[[int, Any], None]]:
+    """Return those of a peer that is no gateway. A server list can name it all the same."""
+    ignored_types = (PhoneUploadRequest, PhoneAdmissions, SignatureRequest, SignatureReply)
+    return {
+        **dict.fromkeys(ignored_types, lambda *_: None),
+        TunneledMessage: partial(forward_message, environment, history),
+    }
 
 
 class Gateway:
@@ -44,6 +54,7 @@ class Gateway:
         clock: PeerClock,
         detector: FailureDetector,
         disk: Disk,
+        random: Random,
         history: History,
         freshness: Freshness,
         finality: Finality,
@@ -62,14 +73,27 @@ class Gateway:
 
         view = ChainView(history, finality, height_states)
         evidence = Evidence(disk, history, view)
-        self._collector = collector = CertificateCollector(environment, detector, history, view)
+        tunnel = Tunnel(environment, detector, random, history, key)
+        self._collector = collector = CertificateCollector(
+            environment, detector, history, view, tunnel
+        )
         results = Results(environment, disk, labels, view, collector, list_lost_rounds)
         votes = PhoneVotes(environment, detector, history, labels, view, collector)
         self._presence = presence = PhonePresence(environment, detector, history, view, is_ready)
         self._activity = activity = PhoneActivity(environment, detector, disk, history, finality)
         self._history = history
         self.signer = Signer(
-            environment, disk, history, freshness, finality, view, evidence, activity, key, is_ready
+            environment,
+            disk,
+            history,
+            freshness,
+            finality,
+            view,
+            evidence,
+            activity,
+            tunnel,
+            key,
+            is_ready,
         )
         self._clock = clock
         self.routes = Routes(
@@ -90,6 +114,7 @@ class Gateway:
             PhoneAdmissions: self.signer.handle_admissions,
             SignatureRequest: self.signer.handle_request,
             SignatureReply: collector.handle_reply,
+            TunneledMessage: partial(tunnel.handle_message, self._dispatch_content),
         }
 
     def handle_request(
@@ -103,6 +128,9 @@ class Gateway:
         """See `Routes.handle_request`. The driver then collects the effects, as after any event."""
         self._clock.advance_time(now)
         self.routes.handle_request(route, query, body, send_answer)
+
+    def _dispatch_content(self, source: int, content: Content) -> None:
+        self.handlers[type(content)](source, content)
 
     def check_timeouts(self) -> None:
         self.signer.check_timeouts()

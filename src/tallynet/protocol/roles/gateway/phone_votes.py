@@ -82,7 +82,7 @@ class PhoneVotes:
             request = partial(SignatureRequest, receipts=((vote.round_number, vote.voter),))
             pending_request, sender = (
                 PendingRequest(self._detector),
-                self._collector.create_sender(request),
+                self._collector.create_sender(subject, request),
             )
             self._pending[subject] = _PendingVote(vote, encoded, pending_request, sender)
         self._collector.collect_certificate(

@@ -94,10 +94,9 @@ class Results:
             callback(outcome)
 
         request = partial(SignatureRequest, results=((round_number, is_final),))
+        subject = _build_subject(round_number, is_final)
         self._collector.collect_certificate(
-            _build_subject(round_number, is_final),
-            self._collector.create_sender(request),
-            handle_outcome,
+            subject, self._collector.create_sender(subject, request), handle_outcome
         )
 
     def _cache_certificate(self, certificate: Signed, result: Result) -> bool:

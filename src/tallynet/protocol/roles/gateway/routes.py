@@ -222,9 +222,12 @@ class Routes:
         # Other signatures in `signed` would only enlarge the request.
         signature = next(item for item in signed.signatures if item.signer == voter)
         encoded = Signed(signed.statement, (signature,)).encode_record()
+        subject = Subject(Participation, round_number, voter)
         self._collector.collect_certificate(
-            Subject(Participation, round_number, voter),
-            self._collector.create_sender(partial(SignatureRequest, confirmations=(encoded,))),
+            subject,
+            self._collector.create_sender(
+                subject, partial(SignatureRequest, confirmations=(encoded,))
+            ),
             partial(self._send_certificate, request),
         )
 
@@ -301,7 +304,9 @@ class Routes:
         self._phone_limiter.take_token(presence.voter, self._clock.now)
         subject = Subject(Freshness, self._view.get_status().last_final_round + 1, presence.voter)
         entry = (subject.round_number, presence.voter, presence.nonce)
-        ask_signers = self._collector.create_sender(partial(SignatureRequest, freshness=(entry,)))
+        ask_signers = self._collector.create_sender(
+            subject, partial(SignatureRequest, freshness=(entry,))
+        )
         round_ended = RefusalError("unavailable", f"round {subject.round_number} has become final")
         self._collector.collect_certificate(subject, send_requests, send_outcome)
 

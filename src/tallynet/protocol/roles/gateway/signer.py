@@ -20,6 +20,7 @@ from tallynet.protocol.roles.gateway.activity import PhoneActivity
 from tallynet.protocol.roles.gateway.answers import RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.evidence import Evidence
+from tallynet.protocol.roles.gateway.tunnel import Tunnel
 from tallynet.voter_protocol.bodies import Admission
 from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.fields import FormatError
@@ -41,11 +42,11 @@ class Signer:
         view: ChainView,
         evidence: Evidence,
         activity: PhoneActivity,
+        tunnel: Tunnel,
         key: SigningKey,
         is_ready: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
-        self._outbox = environment.outbox
         self._index = environment.identity.index
         self._disk = disk
         self._history = history
@@ -54,6 +55,7 @@ class Signer:
         self._view = view
         self._evidence = evidence
         self._activity = activity
+        self._tunnel = tunnel
         self._key = key
         self._is_ready = is_ready
         self._confirmations: list[tuple[int, Confirmation]] = []  # unmerged, with their gateways
@@ -83,6 +85,9 @@ class Signer:
         admission = Admission(position.round_number, position.attempt)
         for voter in message.admissions:
             self._view.admitted_phones.add_voter(height, admission, voter)
+        if message.gateway == self._index:  # the leader may lack the same links
+            for signer in self._tunnel.find_destinations():
+                self._tunnel.send_message(signer, message)
         receipts = (
             self._view.build_receipt(position.round_number, position.attempt, voter, vote_id)
             for voter, vote_id in message.admissions.items()
@@ -94,6 +99,8 @@ class Signer:
         if self.explain_refusal():
             return
         view = self._view
+        for item in request.vote_ids:
+            view.vote_ids.add_reported_id(*item)
         statements: list[ServerStatement | None] = [view.find_result(*r) for r in request.results]
         statements += (view.fetch_receipt(*item) for item in request.receipts)
         statements += (view.find_freshness(*item) for item in request.freshness)
@@ -154,4 +161,4 @@ class Signer:
                 if (admission := self._view.admitted_phones.find_admission(voter))
             )
             reply = SignatureReply(self._history.height, signatures, admissions)
-            self._outbox.send_message(gateway, reply)
+            self._tunnel.send_reply(gateway, reply)

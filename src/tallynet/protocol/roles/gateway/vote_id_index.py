@@ -5,12 +5,15 @@ phone asks for its own, so all ids of that closed set are kept: 20 bytes for eac
 Few phones ask about an older round than the indexed ones, so each such request reads the set.
 """
 
+from collections import OrderedDict
+
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.voter_protocol.statements import NO_VOTE_ID, VOTE_ID_BYTES, pad_vote_id
 
 INDEXED_ROUND_COUNT = 3  # of decided rounds; the open one is indexed too
+MAX_REPORTED_ID_COUNT = 4_096  # each is needed only until the request that has brought it is signed
 
 
 class VoteIdIndex:
@@ -19,11 +22,18 @@ class VoteIdIndex:
         self._states = states
         # By (round, attempt), since a ledger only grows within an attempt. Zeros are not loaded.
         self._ids: dict[tuple[int, int], bytearray] = {}
+        self._reported_ids: OrderedDict[tuple[int, int, int], bytes] = OrderedDict()
 
     @property
     def first_round(self) -> int:
         history = self._history
         return max(history.first_retained_round, history.last_final_round - INDEXED_ROUND_COUNT + 1)
+
+    def add_reported_id(self, round_number: int, attempt: int, voter: int, vote_id: bytes) -> None:
+        """Rely on another server's word, since this one may reach no source of the closed set."""
+        self._reported_ids[round_number, attempt, voter] = vote_id
+        if len(self._reported_ids) > MAX_REPORTED_ID_COUNT:
+            self._reported_ids.popitem(last=False)
 
     def fetch_vote_id(self, round_number: int, voter: int) -> bytes | None:
         """Return None while it is being fetched. The round is the open one, or decided.
@@ -32,6 +42,8 @@ class VoteIdIndex:
         """
         if voter not in (ledger := self._history.get_ledger(round_number)).voters:
             return NO_VOTE_ID
+        if vote_id := self._reported_ids.get((round_number, ledger.attempt, voter)):
+            return vote_id
         if round_number < self.first_round:
             admissions = self._fetch_admissions(round_number, voter)
             return None if admissions is None else pad_vote_id(admissions.get(voter, NO_VOTE_ID))
