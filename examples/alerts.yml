@@ -50,6 +50,15 @@ groups:
           summary: A round has waited for intermittent peers for a day.
           remedy: Check that they reach the always-on peers, and remove the devices that are gone.
 
+      - alert: TallynetVotesStopped
+        # The peers compare the pause with their last rounds, so this fits any size of fleet.
+        expr: max by (job) (tallynet_health{health="stalled"}) == 1 unless max by (job) (tallynet_health{health="healthy"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No vote or confirmation has arrived for unusually long.
+          remedy: Check that the learners run and that the phones reach the gateways. `tallynet cluster status` has the details.
+
       - alert: TallynetAbortsRepeated
         # An outage can cost a round one abort, so only aborts without a final round count.
         expr: >-

@@ -346,7 +346,8 @@ class Client:
                 response = connection.getresponse()
                 content = response.read()
         except (OSError, http.client.HTTPException) as error:
-            raise PeerUnreachableError(f"no response from {self.api_url}: {error}") from error
+            reason = getattr(error, "strerror", None) or error
+            raise PeerUnreachableError(f"no response from {self.api_url}: {reason}") from error
         if response.status >= HTTPStatus.MULTIPLE_CHOICES:
             detail = self._parse_response(content, msgspec.json.Decoder(ErrorBody).decode).error
             error_type = _ERROR_TYPES.get(detail.code, ApiError)

@@ -3,7 +3,7 @@
 import numpy as np
 
 from tallynet.cluster.processes import stop_cluster
-from tallynet.runtime.api.remedies import REMEDIES
+from tallynet.runtime.api.diagnosis import REMEDIES
 from tests.cluster.support import generate_vote, run_command, wait_until
 
 

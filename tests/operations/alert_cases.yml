@@ -15,6 +15,8 @@ tests:
       - {series: 'tallynet_cause{job="tallynet",cause="waiting_for_votes"}', values: 1x150}
       - {series: 'tallynet_cause{job="tallynet",cause="isolated"}', values: 0x150}
       - {series: 'up{job="tallynet"}', values: 1x150}
+      - {series: 'tallynet_health{job="tallynet",instance="a",health="healthy"}', values: 1x150}
+      - {series: 'tallynet_health{job="tallynet",instance="b",health="stalled"}', values: 1x150}
       - {series: 'tallynet_votes{job="tallynet-idle"}', values: 0x150}
       - {series: 'tallynet_final_rounds_total{job="tallynet-idle"}', values: 7x150}
       - {series: 'tallynet_reachable_peers{job="tallynet-small"}', values: 2x150}
@@ -48,6 +50,7 @@ tests:
       - {series: 'tallynet_cause{job="tallynet",cause="no_quorum"}', values: 0x20 1x130}
       - {series: 'tallynet_cause{job="tallynet",cause="waiting_for_votes"}', values: 1x20 0x130}
       - {series: 'up{job="tallynet"}', values: 1x20 0x130}
+      - {series: 'tallynet_health{job="tallynet",health="stalled"}', values: 0x20 1x130}
       - {series: 'tallynet_disk_size_bytes{job="tallynet"}', values: 100x150}
       - {series: 'tallynet_disk_free_bytes{job="tallynet"}', values: 11x20 9x130}
     promql_expr_test:
@@ -59,6 +62,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TallynetQuorumUnreachable"}', value: 1}
           - {labels: '{alertname="TallynetRoundStalled"}', value: 1}
+          - {labels: '{alertname="TallynetVotesStopped"}', value: 1}
           - {labels: '{alertname="TallynetAbortsRepeated"}', value: 1}
           - {labels: '{alertname="TallynetPeerBlocked"}', value: 1}
           - {labels: '{alertname="TallynetPeerDown"}', value: 1}

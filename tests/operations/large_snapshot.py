@@ -2,19 +2,20 @@
 
 from collections import defaultdict
 from random import Random
-from types import SimpleNamespace
+
+from msgspec.structs import replace
 
 from tallynet.dashboard.snapshot import SHOWN_ROUND_COUNT, FinalRound, Snapshot
 from tallynet.protocol.interface import AbortedAttempt, CohortParticipation, RoundRecord
 from tallynet.protocol.records.progress import Progress
-from tallynet.runtime.api.bodies import Attendance, CohortAttendance
+from tallynet.runtime.api.bodies import Attendance, CohortAttendance, PeerStatus
 
 PEER_COUNT, COHORT_COUNT, OPEN_ROUND, NOW = 40_000, 100, 12_345, 1_800_000_000
 COHORT_SIZE = PEER_COUNT // COHORT_COUNT
 NAMES = ["w" * 64, *(f"language-{index}" for index in range(1, COHORT_COUNT))]
 
 
-def build_large_snapshot():
+def build_large_snapshot(**status_fields):
     random, cohorts = Random(1), {}
     for offset, name in enumerate(NAMES):
         missing = random.sample(range(offset, PEER_COUNT, COHORT_COUNT), 260 - offset)
@@ -24,7 +25,16 @@ def build_large_snapshot():
             not_voted=sorted(missing[90:]),
             unreachable=sorted(missing[:90]),
         )
-    status = SimpleNamespace(
+    status = PeerStatus(
+        state="ready",
+        first_missing_round=None,
+        height=OPEN_ROUND,
+        slice_count=1,
+        conflicting_peers=[],
+        pending_removals=None,
+        averaged_probe_count=0,
+        task_digest="",
+        storage_error=None,
         **dict.fromkeys(("peer", "proposer", "cell_leader"), PEER_COUNT - 1),
         last_final_round=OPEN_ROUND - 1,
         attempt=1,
@@ -44,7 +54,14 @@ def build_large_snapshot():
     final_rounds = [build_final_round(number, random) for number in numbers]
     attendance = Attendance(OPEN_ROUND, 1, True, cohorts)
     metrics = defaultdict(lambda: 123_456.0)
-    return Snapshot(NOW, status, metrics, final_rounds[0].record, attendance, final_rounds)
+    return Snapshot(
+        NOW,
+        replace(status, **status_fields),
+        metrics,
+        final_rounds[0].record,
+        attendance,
+        final_rounds,
+    )
 
 
 def build_final_round(round_number, random):

@@ -19,7 +19,7 @@ from tallynet.embedding import EmbeddedPeer
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Cause
 from tallynet.runtime.api import fleet_routes
-from tallynet.runtime.api.remedies import REMEDIES
+from tallynet.runtime.api.diagnosis import REMEDIES
 from tests.cluster.support import (
     CLASS_COUNT,
     HANG_TIMEOUT_SECONDS,

@@ -42,9 +42,7 @@ def build_snapshot(vote_count, unreachable_count, **status_fields):
         unreachable=list(range(unreachable_count)),
     )
     attendance = Attendance(OPEN_ROUND, 1, True, {"": cohort})
-    snapshot = replace(build_large_snapshot(), attendance=attendance)
-    vars(snapshot.status).update(remedy="", **status_fields)
-    return snapshot
+    return replace(build_large_snapshot(**status_fields), attendance=attendance)
 
 
 @pytest.mark.parametrize(

@@ -157,7 +157,7 @@ def test_page_of_a_large_fleet_is_small_and_fits_a_phone(page):
     page.set_viewport_size({"width": 320, "height": 600})
     page.set_content(re.sub("<(script|link).*", "", content))
     page.add_style_tag(path=Path(dashboard.__file__).with_name("static") / "style.css")
-    expect(page.locator("#missing")).to_contain_text("Not shown, and no worse: 88 cohorts.")
+    expect(page.locator("#missing")).to_contain_text("Not shown: 88 cohorts.")
     check_page_width(page)
 
 
@@ -170,8 +170,7 @@ def test_page_of_a_large_fleet_is_small_and_fits_a_phone(page):
     ],
 )
 def test_page_shows_offline_intermittent_peers_as_usual(vote_count, times, expected_text):
-    snapshot = replace(build_large_snapshot(), attendance=None)
-    vars(snapshot.status).update(
+    snapshot = build_large_snapshot(
         always_on_count=4_000,
         decision_quorum=2_400,
         target_vote_count=28_000,
@@ -179,7 +178,7 @@ def test_page_shows_offline_intermittent_peers_as_usual(vote_count, times, expec
         cause="waiting_for_intermittent_peers",
         progress=Progress(vote_count, 24_000, 3_900, "", *times),
     )
-    content = render_page(snapshot, error=None)
+    content = render_page(replace(snapshot, attendance=None), error=None)
     assert expected_text in content
     assert "3,900 reachable always-on peers" in content
     assert "a margin of 1,500" in content
@@ -188,5 +187,5 @@ def test_page_shows_offline_intermittent_peers_as_usual(vote_count, times, expec
 
 
 def test_indices_are_shown_as_a_few_ranges():
-    assert format_indices([3, 7, 8, 9]) == "3, 7–9"
-    assert format_indices(range(0, 4_000, 2)).endswith("8, 10 and 1,994 more")
+    assert format_indices([3, 7, 8, 9], 6) == ("3, 7–9", 0)
+    assert format_indices(range(0, 4_000, 2), 6) == ("0, 2, 4, 6, 8, 10", 1_994)

@@ -8,7 +8,7 @@ from tallynet.protocol.genesis import Removal
 from tallynet.protocol.records.phone_changes import PhoneChanges
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.phone_checks import check_phone_changes
-from tallynet.runtime.api.remedies import REMEDIES
+from tallynet.runtime.api.diagnosis import REMEDIES
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,

@@ -348,6 +348,7 @@ def test_recovered_votes_are_in_no_final_until_most_servers_have_stored_them():
     simulation.scheduler.advance_time(600)
     assert (simulation.last_final_round, len(list_abort_reasons(simulation))) == (0, 1)
     assert "majority of the servers" in get_status(simulation, 0).progress.reason
+    assert get_status(simulation, 0).cause == "no_storage_quorum"
 
     simulation.start_peers(servers[2:3])
     final_round = simulation.wait_for_round(1, TIMEOUT_SECONDS)

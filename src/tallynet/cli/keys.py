@@ -21,7 +21,7 @@ from tallynet.cluster.manifest import OPERATOR_KEY_NAME
 from tallynet.cluster.signer import open_signer
 from tallynet.errors import OperatorError
 from tallynet.protocol.records.key_order import KeyOrder
-from tallynet.runtime.api.remedies import append_fault
+from tallynet.runtime.api.diagnosis import append_fault
 from tallynet.runtime.documents import read_document, write_document
 
 directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)

@@ -209,10 +209,16 @@ def cancel_removals(peer_directory: Path) -> None:
     help="Only peers that have no acknowledged vote in the open round.",
 )
 @click.option(
+    "--not-confirmed",
+    "omits_confirmers",
+    is_flag=True,
+    help="Only peers whose confirmation a decided round still waits for.",
+)
+@click.option(
     "--include-servers",
     "includes_servers",
     is_flag=True,
-    help="With these two options, also list the servers, which need not vote to be in use.",
+    help="With these three options, also list the servers, which need not vote to be in use.",
 )
 @click.option(
     "--format",
@@ -225,6 +231,7 @@ def list_members(
     peer_directory: Path,
     absent_round_count: int,
     omits_voters: bool,
+    omits_confirmers: bool,
     includes_servers: bool,
     output_format: str,
 ) -> None:
@@ -242,7 +249,11 @@ def list_members(
         cohorts = client.get_attendance().cohorts.values()
         absent = {index for item in cohorts for index in (*item.not_voted, *item.unreachable)}
         members = [member for member in members if member.index in absent]
-    if (absent_round_count or omits_voters) and not includes_servers:
+    if omits_confirmers:
+        cohorts = client.get_attendance().cohorts.values()
+        absent = {index for item in cohorts for index in item.not_confirmed}
+        members = [member for member in members if member.index in absent]
+    if (absent_round_count or omits_voters or omits_confirmers) and not includes_servers:
         absent_count, members = len(members), [m for m in members if not m.is_server]
         if omitted_count := absent_count - len(members):
             omitted = format_count(omitted_count, "server")

@@ -16,7 +16,7 @@ from tallynet.cli.options import (
 )
 from tallynet.client import Client, VotePendingError, load_vote
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
-from tallynet.runtime.api.remedies import append_fault
+from tallynet.runtime.api.diagnosis import append_fault
 from tallynet.runtime.documents import encode_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 

@@ -22,7 +22,7 @@ from tallynet.cluster.processes import (
 from tallynet.cluster.status import QUERY_TIMEOUT_SECONDS, query_statuses
 from tallynet.cluster.watchdog import get_uncaught_interrupt, run_watchdog, stop_on_interrupt
 from tallynet.errors import OperatorError
-from tallynet.runtime.api.remedies import explain_status
+from tallynet.runtime.api.diagnosis import explain_status
 from tallynet.runtime.handshake import EXCLUSION_REASONS
 from tallynet.runtime.signals import defer_interruption, interrupt_on_termination
 

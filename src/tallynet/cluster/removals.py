@@ -14,7 +14,7 @@ from tallynet.protocol.genesis import Removal
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.services.membership.removal_policy import collect_confirmed_indices
 from tallynet.runtime.api.bodies import EnrollmentKeyEntry, MemberEntry, MemberList, PeerStatus
-from tallynet.runtime.api.remedies import append_fault
+from tallynet.runtime.api.diagnosis import append_fault
 
 POLL_SECONDS = 0.1
 PROPOSAL_WARNING = (

@@ -20,7 +20,7 @@ from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.server_lists import PublishedList
-from tallynet.runtime.api.remedies import append_fault
+from tallynet.runtime.api.diagnosis import append_fault
 from tallynet.runtime.directory import SERVER_LIST_NAME, read_genesis
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed

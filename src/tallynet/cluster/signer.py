@@ -17,7 +17,7 @@ from tallynet.protocol.environment.change_verifier import list_claims
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.signatures import SignedChange, sign_change
-from tallynet.runtime.api.remedies import HEALTHY_CAUSES, explain_status
+from tallynet.runtime.api.diagnosis import HEALTHY_CAUSES, explain_status
 from tallynet.runtime.database import DATABASE_NAME
 from tallynet.runtime.directory import STATE_NAME, read_genesis
 from tallynet.runtime.documents import parse_file

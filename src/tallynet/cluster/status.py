@@ -14,10 +14,11 @@ from tallynet.cluster.processes import find_peer_processes
 from tallynet.formatting import format_count
 from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import Progress
-from tallynet.runtime.api.remedies import (
+from tallynet.runtime.api.bodies import Health
+from tallynet.runtime.api.diagnosis import (
     HEALTHY_CAUSES,
     WAITING_CAUSES,
-    describe_wait,
+    attach_diagnosis,
     explain_status,
 )
 from tallynet.runtime.tasks import map_in_threads
@@ -52,6 +53,8 @@ class RoundStatus(Struct, frozen=True):
     reported_by: int
     cause: Cause
     remedy: str
+    health: Health
+    estimated_final_time: float | None
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -94,6 +97,8 @@ def collect_cluster_status(cluster: Cluster) -> ClusterStatus:
         best.peer,
         best.cause,
         best.remedy,
+        best.health,
+        best.estimated_final_time,
     )
     explanation = _explain_round(best, peers)
     return ClusterStatus(best.last_final_round, current_round, explanation, peers, best.accuracy)
@@ -112,7 +117,8 @@ def _refresh_vote_count(status: PeerStatus, peer: PeerEntry) -> PeerStatus:
     if attendance.round != status.last_final_round + 1:
         return status
     vote_count = sum(cohort.vote_count for cohort in attendance.cohorts.values())
-    return replace(status, progress=replace(status.progress, vote_count=vote_count))
+    progress = replace(status.progress, vote_count=vote_count)
+    return attach_diagnosis(replace(status, progress=progress), time.time())
 
 
 def _rank_status(status: PeerStatus) -> tuple[int, ...]:
@@ -172,8 +178,8 @@ def _explain_round(current: PeerStatus, peers: Sequence[PeerReport]) -> str:
         f"Acknowledged votes: {max(progress.vote_count, admitted_count)}; "
         f"quorum: {quorum}; reachable: {reachable}.",
     ]
-    if sentence := describe_wait(current, time.time()):
-        lines.append(sentence)
+    if current.outlook:
+        lines.append(current.outlook)
     if pending_count := sum(status.vote == "pending" for status in statuses):
         subject = "1 vote is" if pending_count == 1 else f"{pending_count} votes are"
         lines.append(f"{subject} waiting on these peers to be acknowledged.")

@@ -1,80 +1,102 @@
-"""Turns a snapshot into the page. Its size does not grow with the number of peers or cohorts."""
+"""Turns a snapshot into the page. Only the complete page grows with the peers and cohorts."""
 
 import itertools
 import time
 from collections.abc import Sequence
-from typing import NamedTuple
+from statistics import fmean
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
 
 from tallynet.dashboard.snapshot import SHOWN_ROUND_COUNT, FinalRound, Snapshot
 from tallynet.html_templates import load_template
-from tallynet.runtime.api.bodies import Attendance, CohortAttendance
-from tallynet.runtime.api.remedies import HEALTHY_CAUSES, describe_wait
+from tallynet.protocol.interface import RoundRecord
+from tallynet.runtime.api.bodies import Attendance, CohortAttendance, PeerStatus
+from tallynet.runtime.api.diagnosis import HEALTHY_CAUSES, WAITING_CAUSES, attach_diagnosis
 
 SHOWN_COHORT_COUNT = 12
 SHOWN_RANGE_COUNT = 6  # of peer indices, in one list
+COMPLETE_PAGE_NAME = "all"  # it has every cohort and index
+
+_Item = TypeVar("_Item")
 
 
 class CohortHistory(NamedTuple):
     name: str
     shares: dict[int, float]  # of its registered peers that voted, by round; newest first
+    newest_share: float | None
     mean_share: float
 
 
 class RoundTimes(NamedTuple):
     seconds_to_quorum: float
-    seconds_after_quorum: float
+    seconds_to_decision: float
+    confirmation_seconds: float
 
 
-def render_page(snapshot: Snapshot | None, error: str | None) -> str:
+class IndexList(NamedTuple):
+    ranges: str
+    hidden_count: int
+
+
+def render_page(snapshot: Snapshot | None, error: str | None, is_complete: bool = False) -> str:
     """With `error`, `snapshot` is the last one that could be read."""
     if snapshot is None:
         return _TEMPLATE.render(snapshot=None, error=error)
-    status, attendance = snapshot.status, snapshot.attendance
-    vote_count, reachable_count = status.progress.vote_count, status.progress.reachable_count
-    is_healthy = status.cause in HEALTHY_CAUSES
-    if attendance is not None:  # it is newer than the status
-        cohorts = attendance.cohorts.values()
-        if attendance.is_voting:
-            vote_count = sum(cohort.vote_count for cohort in cohorts)
-        if is_healthy:  # otherwise the alert states the count of the status
-            reachable_count = status.always_on_count - sum(len(c.unreachable) for c in cohorts)
-    quorum = status.progress.quorum
-    is_wait_current = (vote_count < quorum) == (status.progress.vote_count < quorum)
-    times = {item.record.round: _compute_times(item) for item in snapshot.final_rounds}
+    status = attach_diagnosis(_merge_attendance(snapshot), snapshot.read_time)
+    records = [snapshot.open_record, *(item.record for item in snapshot.final_rounds)]
+    records_by_round = {record.round: record for record in records if record is not None}
+    times = {
+        item.record.round: _compute_times(item.record, records_by_round.get(item.record.round + 1))
+        for item in snapshot.final_rounds
+    }
     return _TEMPLATE.render(
         snapshot=snapshot,
+        status=status,
         error=error,
         age_seconds=time.time() - snapshot.read_time,
-        is_healthy=is_healthy,
-        wait_description=describe_wait(status, snapshot.read_time) if is_wait_current else "",
-        vote_count=vote_count,
-        reachable_count=reachable_count,
-        missing_cohorts=_list_missing_cohorts(attendance),
+        is_reason_current=status.progress.vote_count == snapshot.status.progress.vote_count,
+        missing_cohorts=_list_missing_cohorts(snapshot.attendance),
         cohort_histories=_list_cohort_histories(snapshot.final_rounds),
         times=times,
         longest_seconds=max((sum(item) for item in times.values() if item), default=0) or 1,
+        cohort_limit=None if is_complete else SHOWN_COHORT_COUNT,
+        range_limit=None if is_complete else SHOWN_RANGE_COUNT,
     )
 
 
-def format_indices(indices: Sequence[int]) -> str:
-    """Return the first ranges of the ascending `indices`, and the number of the others."""
+def format_indices(indices: Sequence[int], range_limit: int | None) -> IndexList:
+    """Return the first `range_limit` ranges of the ascending `indices`."""
     runs = itertools.groupby(enumerate(indices), key=lambda item: item[1] - item[0])
     parts, shown_count = [], 0
-    for _, run in itertools.islice(runs, SHOWN_RANGE_COUNT):
+    for _, run in itertools.islice(runs, range_limit):
         values = [index for _, index in run]
         parts.append(f"{values[0]}–{values[-1]}" if len(values) > 1 else str(values[0]))
         shown_count += len(values)
-    hidden_count = len(indices) - shown_count
-    return ", ".join(parts) + (f" and {hidden_count:,} more" if hidden_count else "")
+    return IndexList(", ".join(parts), len(indices) - shown_count)
 
 
-def _compute_times(final_round: FinalRound) -> RoundTimes | None:
-    record = final_round.record
+def _merge_attendance(snapshot: Snapshot) -> PeerStatus:
+    """The attendance is newer than the status. A fault's reason states the status's own counts."""
+    status, progress = snapshot.status, snapshot.status.progress
+    if snapshot.attendance is None or status.cause not in HEALTHY_CAUSES:
+        return status
+    cohorts = snapshot.attendance.cohorts.values()
+    reachable_count = status.always_on_count - sum(len(item.unreachable) for item in cohorts)
+    progress = replace(progress, reachable_count=reachable_count)
+    if snapshot.attendance.is_voting and status.cause in WAITING_CAUSES:
+        progress = replace(progress, vote_count=sum(item.vote_count for item in cohorts))
+    return replace(status, progress=progress)
+
+
+def _compute_times(record: RoundRecord, next_record: RoundRecord | None) -> RoundTimes | None:
+    """A round is final when the next one opens."""
     if record.opened_time is None or record.quorum_time is None or record.proposed_time is None:
         return None
+    final_time = (next_record and next_record.opened_time) or record.proposed_time
+    times = (record.opened_time, record.quorum_time, record.proposed_time, final_time)
     # Two proposers' clocks can disagree.
-    seconds_to_quorum = max(0.0, record.quorum_time - record.opened_time)
-    return RoundTimes(seconds_to_quorum, record.proposed_time - record.quorum_time)
+    return RoundTimes(*(max(0.0, end - start) for start, end in itertools.pairwise(times)))
 
 
 def _list_missing_cohorts(attendance: Attendance | None) -> list[tuple[str, CohortAttendance]]:
@@ -87,39 +109,48 @@ def _list_missing_cohorts(attendance: Attendance | None) -> list[tuple[str, Coho
     cohorts = [
         (name, cohort)
         for name, cohort in attendance.cohorts.items()
-        if cohort.unreachable or (cohort.not_voted and attendance.is_voting)
+        if cohort.unreachable or cohort.not_confirmed or (cohort.not_voted and attendance.is_voting)
     ]
     by_votes = sorted(cohorts, key=lambda item: _rank_cohort(item[1]))
     by_outage = sorted(cohorts, key=lambda item: _rank_cohort(item[1])[::-1])
-    return list(
-        dict(item for pair in zip(by_votes, by_outage, strict=True) for item in pair).items()
-    )
+    return list(dict(_interleave_orders(by_votes, by_outage)).items())
+
+
+def _interleave_orders(first: list[_Item], second: list[_Item]) -> list[_Item]:
+    return [item for pair in zip(first, second, strict=True) for item in pair]
 
 
 def _rank_cohort(cohort: CohortAttendance) -> tuple[float, float]:
     peer_count = cohort.registered_count
-    return cohort.vote_count / peer_count, -len(cohort.unreachable) / peer_count
+    present_count = (
+        peer_count - len(cohort.not_confirmed) if cohort.not_confirmed else cohort.vote_count
+    )
+    return present_count / peer_count, -len(cohort.unreachable) / peer_count
 
 
 def _list_cohort_histories(final_rounds: Sequence[FinalRound]) -> list[CohortHistory]:
-    """Return the cohorts of the newest round, by the lower of their newest and their mean share."""
-    histories = []
-    for name in final_rounds[0].record.cohorts if final_rounds else ():
-        shares = {
-            item.record.round: cohort.participant_count / cohort.registered_count
-            for item in final_rounds
-            if (cohort := item.record.cohorts.get(name)) is not None
-        }
-        histories.append(CohortHistory(name, shares, sum(shares.values()) / len(shares)))
-    return sorted(histories, key=_rank_history)
+    """Return the cohorts of any of `final_rounds`, the worst first.
+
+    The order alternates between the lowest share and the largest fall. In a round that does not
+    register a cohort, it has no share.
+    """
+    shares: dict[str, dict[int, float]] = {}
+    for item in final_rounds:
+        for name, cohort in item.record.cohorts.items():
+            share = cohort.participant_count / cohort.registered_count
+            shares.setdefault(name, {})[item.record.round] = share
+    histories = [
+        CohortHistory(
+            name, values, values.get(final_rounds[0].record.round), fmean(values.values())
+        )
+        for name, values in shares.items()
+    ]
+    by_share = sorted(histories, key=lambda item: min(item.newest_share or 0, item.mean_share))
+    by_fall = sorted(histories, key=lambda item: (item.newest_share or 0) - item.mean_share)
+    return list({item.name: item for item in _interleave_orders(by_share, by_fall)}.values())
 
 
-def _rank_history(history: CohortHistory) -> tuple[float, float]:
-    newest_share = next(iter(history.shares.values()))
-    return min(newest_share, history.mean_share), history.mean_share
-
-
-_TEMPLATE = load_template(
-    "tallynet.dashboard", "page.html", {"indices": format_indices, "number": "{:,}".format}
+_TEMPLATE = load_template("tallynet.dashboard", "page.html", {"number": "{:,}".format})
+_TEMPLATE.globals.update(
+    round_limit=SHOWN_ROUND_COUNT, complete_page=COMPLETE_PAGE_NAME, format_indices=format_indices
 )
-_TEMPLATE.globals.update(cohort_limit=SHOWN_COHORT_COUNT, round_limit=SHOWN_ROUND_COUNT)

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from tallynet.client import Client, ClientError
-from tallynet.dashboard.page import render_page
+from tallynet.dashboard.page import COMPLETE_PAGE_NAME, render_page
 from tallynet.dashboard.snapshot import SnapshotReader
 from tallynet.runtime.api.connection import Handler
 from tallynet.runtime.api.exchange import Request, Response
@@ -46,12 +46,12 @@ async def _serve_until_signal(client: Client, port: int, report_url: Callable[[s
 
 
 def _create_handler(reader: SnapshotReader, secret: str) -> Handler:
-    def build_page() -> str:
+    def build_page(is_complete: bool) -> str:
         try:
             reader.update_snapshot()
         except ClientError as error:
-            return render_page(reader.last_snapshot, str(error))
-        return render_page(reader.last_snapshot, error=None)
+            return render_page(reader.last_snapshot, str(error), is_complete)
+        return render_page(reader.last_snapshot, None, is_complete)
 
     async def build_response(request: Request) -> Response:
         segment, separator, name = request.path.removeprefix("/").partition("/")
@@ -62,9 +62,10 @@ def _create_handler(reader: SnapshotReader, secret: str) -> Handler:
             return Response(b"expected GET", "text/plain", 405, (("Allow", "GET, HEAD"),))
         if name in _STATIC_TYPES:
             return Response((Path(__file__).parent / name).read_bytes(), _STATIC_TYPES[name])
-        if name:
+        if name not in ("", COMPLETE_PAGE_NAME):
             return Response(b"there is no such page", "text/plain", 404)
-        return Response((await asyncio.to_thread(build_page)).encode(), "text/html; charset=utf-8")
+        page = await asyncio.to_thread(build_page, name == COMPLETE_PAGE_NAME)
+        return Response(page.encode(), "text/html; charset=utf-8")
 
     async def handle_request(request: Request) -> Response:
         response = await build_response(request)

@@ -4,6 +4,7 @@ import contextlib
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
 from pathlib import Path
@@ -20,7 +21,7 @@ from tallynet.demo.summary import summarize_rounds
 from tallynet.demo.supervisor import Supervisor
 from tallynet.errors import OperatorError
 from tallynet.learning.evaluation import generate_global_test
-from tallynet.learning.synthetic import SyntheticCorpus
+from tallynet.learning.synthetic import LANGUAGE_NAMES, SyntheticCorpus, assign_language
 from tallynet.report.results import FaultSummary, Report, SleepSummary
 from tallynet.runtime.documents import encode_document
 from tallynet.runtime.signals import interrupt_on_termination
@@ -81,6 +82,9 @@ def run_demo(scenario: Scenario, log_directory: Path, report_progress: ProgressC
         rounds=rounds,
         accuracy=rounds[-1].accuracy,
         language_accuracy=language_accuracy,
+        language_peer_counts=Counter(
+            LANGUAGE_NAMES[assign_language(index)] for index in range(scenario.peer_count)
+        ),
         traffic=traffic,
         faults=faults,
         sleep=sleep if scenario.is_sleeping else None,

@@ -28,12 +28,13 @@ from tallynet.runtime.api.bodies import (
     PeerStatus,
     Pending,
 )
+from tallynet.runtime.api.diagnosis import attach_diagnosis, explain_status
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.openapi import build_openapi_document
 from tallynet.runtime.api.parameters import parse_path_number, parse_row_range, parse_timeout
-from tallynet.runtime.api.remedies import REMEDIES, explain_status
 from tallynet.runtime.api.router import Route
-from tallynet.runtime.api.routes import MINIMUM_FETCH_SECONDS, build_peer_status
+from tallynet.runtime.api.routes import MINIMUM_FETCH_SECONDS
+from tallynet.runtime.api.status import build_peer_status
 from tallynet.runtime.api.votes import DEFAULT_VOTE_TIMEOUT_SECONDS, build_vote_response, read_vote
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.logs import log_info
@@ -129,9 +130,11 @@ class PhoneRoutes:
         else:
             status = adapt_status(status, phone, self._is_connected)
         error = status.progress.reason if status.cause == "storage_failing" else None
-        return replace(
-            status, intermittent=True, remedy=REMEDIES[status.cause], storage_error=error
+        erased_round = status.last_final_round  # a phone stores no other peer's vote
+        status = replace(
+            status, intermittent=True, storage_error=error, last_erased_round=erased_round
         )
+        return attach_diagnosis(status, time.time())
 
     async def _fetch_status(self) -> PeerStatus:
         phone, host, is_ready = self._phone, self._host, self._ready_phone is not None

@@ -15,6 +15,7 @@ _Status = TypeVar("_Status", bound=Status)
 _NETWORK_CAUSES = frozenset[Cause](
     {
         "no_quorum",
+        "no_storage_quorum",
         "waiting_for_votes",
         "waiting_for_intermittent_peers",
         "deciding",

@@ -12,15 +12,18 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from tallynet.consensus.messages import NO_BALLOT
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.round_records import (
+    RoundSpan,
     build_current_record,
     build_final_record,
     find_opened_time,
+    list_round_spans,
 )
 from tallynet.protocol.diagnosis import diagnose_round
 from tallynet.protocol.environment.clock import PeerClock
@@ -85,7 +88,7 @@ class ClientRequests:
     def opened_time(self) -> float | None:
         """The Unix time at which the open round began."""
         current = self._finality.unconfirmed_decision or self._history.epoch
-        return find_opened_time(self._history, current.round_number)
+        return find_opened_time(self._history, self._disk, current.round_number)
 
     @property
     def last_decision_time(self) -> float | None:
@@ -97,6 +100,23 @@ class ClientRequests:
     @property
     def abort_count(self) -> int:
         return self._history.abort_count
+
+    def list_round_spans(self, round_count: int) -> list[RoundSpan]:
+        """Return those of the last `round_count` final rounds."""
+        numbers = range(1, self._finality.last_final_round + 1)[-round_count:]
+        return list_round_spans(self._history, numbers)
+
+    def find_last_decided_round(self, height: int) -> int:
+        """Return the last round whose `Final` is at `height` or below."""
+        if (height := min(height, self._history.height - 1)) < BOOTSTRAP_HEIGHT:
+            return 0
+        return self._history.get_decision(height).compute_next_position().round_number - 1
+
+    def find_unconfirmed_peers(self) -> PeerSet:
+        """Return the peers whose confirmation of the decided round this one still lacks."""
+        if (state := self._finality.state).has_majority:
+            return NO_PEERS
+        return self._finality.confirming_peers - state.peers
 
     def list_lost_rounds(self) -> tuple[list[int], list[int]]:
         """Return the rounds whose labels, and the retained ones whose tallies, no server has."""
@@ -163,7 +183,7 @@ class ClientRequests:
         is_sealed = attempt.round_status is not None and attempt.round_status.is_sealed
         is_sealed |= current.height < self._history.height
         return build_current_record(
-            self._history, current.height, is_sealed, self._diagnose_round()[1]
+            self._history, self._disk, current.height, is_sealed, self._diagnose_round()[1]
         )
 
     def fetch_attendance(self, now: float) -> AttendanceReply | None:

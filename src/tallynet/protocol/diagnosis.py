@@ -7,7 +7,6 @@ from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import (
-    UNTRUSTED_QUORUM_PREFIX,
     Progress,
     describe_missing_quorum,
     needs_always_on_votes,
@@ -109,8 +108,8 @@ def _diagnose_report(
     progress: Progress, default_cause: Cause, heartbeat_count: int | None, decision_quorum: int
 ) -> tuple[Cause, Progress]:
     """`heartbeat_count` is a quorum or unknown. A partly connected proposer counts too few."""
-    if progress.reason.startswith(UNTRUSTED_QUORUM_PREFIX):
-        return "no_quorum", progress
+    if progress.obstacle in ("no_quorum", "no_storage_quorum"):
+        return progress.obstacle, progress
     if (progress.reachable_count or decision_quorum) >= decision_quorum:
         return default_cause, progress
     if heartbeat_count is None:

@@ -27,7 +27,9 @@ class Table(enum.IntEnum):
     QUORUM_TIME = 9  # index 0: a round, and since when it has waited for the participation target
     CHOSEN = 10  # by height: the hash of a decision that is chosen, and not announced yet
     DUPLICATE_INDICES = 11  # index 0: the indices for which this peer has refused a second key
-    CONFIRMATIONS = 12  # index 0: the hash of the last `Final` decision, and its confirmations
+    # Index 0: the hash of the last `Final` decision, and its confirmations. Index 1: a round, and
+    # when this peer saw its confirmations end.
+    CONFIRMATIONS = 12
     FETCHED_DECISION = 13  # by height: one that a catch-up has fetched, and not applied yet
     FRAGMENT_INDEX = 16  # by height: the keys and sizes in the `FRAGMENT` row of the same name
     BLOB = 20  # by round: a fragment, named by the blob's hash and one byte for its index
@@ -110,6 +112,7 @@ Cause = Literal[
     "not_registered",
     "isolated",
     "no_quorum",
+    "no_storage_quorum",  # too few servers are reachable to store or supply the round's sum
     "catching_up",
     "waiting_for_votes",
     "waiting_for_intermittent_peers",  # the always-on peers are too few to supply the votes

@@ -37,10 +37,14 @@ def _plot_accuracy_by_language(axes: Axes, report: Report) -> None:
     positions = np.arange(len(languages))
     for index, (method, style) in enumerate(METHOD_STYLES.items()):
         values = [report.language_accuracy[method][language] for language in languages]
-        axes.bar(positions + (index - 1) * 0.27, values, 0.27, color=style.color, label=style.label)
-    axes.set_xticks(positions, languages)
+        offsets = positions + (index - 1) * 0.27
+        bars = axes.bar(offsets, values, 0.27, color=style.color, label=style.label)
+        axes.bar_label(bars, fmt="{:.0%}", fontsize=6, rotation=90, padding=2)
+    counts = report.language_peer_counts
+    axes.set_xticks(positions, [f"{name}\n{counts.get(name, 0)}" for name in languages])
+    axes.margins(y=0.12)
     axes.yaxis.set_major_formatter(PercentFormatter(1, decimals=0))
-    axes.set_xlabel("language, from the largest to the smallest")
+    axes.set_xlabel("language, and its number of phones")
 
 
 def _plot_participation(axes: Axes, report: Report) -> None:

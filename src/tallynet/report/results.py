@@ -74,6 +74,7 @@ class Report(Struct, frozen=True, kw_only=True):
     rounds: list[RoundSummary]
     accuracy: Accuracies  # after the last round
     language_accuracy: Accuracies  # after the last round
+    language_peer_counts: dict[str, int] = {}  # by the first language
     traffic: list[PeerTraffic]
     faults: list[FaultSummary]
     sleep: SleepSummary | None

@@ -56,12 +56,14 @@ def write_report(report: Report, output_directory: Path) -> Path:
     """Write both files, and return the path of the page."""
     replace_file(output_directory / "report.json", encode_document(report), PUBLIC_FILE_MODE)
     template = load_template("tallynet.report", "report.html", {"percent": "{:.1%}".format})
+    local, voting = report.accuracy["local_only"], report.accuracy["voting"]
     page = template.render(
         report=report,
         costs=compute_costs(report),
         charts=_render_charts(report),
         methods=METHOD_STYLES,
         tests=TEST_LABELS,
+        losing_tests=[test for test in TEST_LABELS if voting[test] <= local[test]],
     )
     page_path = output_directory / "report.html"
     replace_file(page_path, page.encode(), PUBLIC_FILE_MODE)

@@ -24,6 +24,10 @@ class ArchiveCleaner:
         self._paths = [path for path in paths if _NAME_PATTERN.fullmatch(path.name)]
         self._thread = WriterThread() if self._paths else None  # most processes have no archive
 
+    @property
+    def has_archive(self) -> bool:
+        return any(path.exists() for path in self._paths)
+
     def handle_ready_state(self, last_final_round: int, retained_round_count: int) -> None:
         if self._thread is not None:
             for path in self._paths:

@@ -37,6 +37,7 @@ from tallynet.runtime.guarded_requests import GuardedRequests
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
+from tallynet.runtime.pace import COMPARED_ROUND_COUNT, Pace, PaceMonitor
 from tallynet.runtime.storage import Storage
 from tallynet.runtime.transfer_monitor import SlowTransfer
 from tallynet.runtime.transport import Transport
@@ -119,6 +120,7 @@ class Driver(PeerDriver):
         self._may_discard = may_discard
         self._contact_writer = ContactWriter(directory)
         self._archive_cleaner = ArchiveCleaner(directory.state_path)
+        self._pace_monitor = PaceMonitor()
         self._is_flush_scheduled = False
         self._is_collection_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
@@ -192,6 +194,7 @@ class Driver(PeerDriver):
     def get_status(self) -> Status:
         """A peer that is excluded or cannot write has no connections, so it may be behind."""
         status = self.requests.get_status()
+        self._pace_monitor.record_status(status, time.time())
         if not self._check_files():
             status = replace(status, first_missing_round=1)
         cause: Cause
@@ -205,6 +208,16 @@ class Driver(PeerDriver):
         missing_round = status.first_missing_round or status.last_final_round + 1
         status = replace(status, state="catching_up", first_missing_round=missing_round)
         return replace(status, progress=progress, cause=cause)
+
+    def describe_pace(self) -> Pace:
+        spans = self.requests.list_round_spans(COMPARED_ROUND_COUNT)
+        return self._pace_monitor.describe_pace(self.requests.opened_time, spans)
+
+    def find_last_erased_round(self) -> int:
+        """Return the last round up to which `state/` has no vote of another peer."""
+        if self._archive_cleaner.has_archive:
+            return 0
+        return self.requests.find_last_decided_round(self._storage.erased_height)
 
     def submit_phone_request(
         self,
@@ -260,6 +273,7 @@ class Driver(PeerDriver):
     def _watch_files(self) -> None:
         if not self.stopped.done() and self._check_files():
             self._contact_writer.save_servers(self.peer.registry)
+            self._pace_monitor.record_status(self.requests.get_status(), time.time())
             self._loop.call_later(FILE_CHECK_INTERVAL_SECONDS, self._watch_files)
 
     def _deliver_frame(self, sender: int, frame: bytes) -> None:

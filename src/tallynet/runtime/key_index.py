@@ -77,6 +77,10 @@ class KeyIndex:
         """Return the highest number of a key of `table` with an empty name, or 0."""
         return self._unnamed[table].last_number
 
+    def find_first_named_number(self, table: int, default: int) -> int:
+        """Return the lowest number of a key of `table` that has a name."""
+        return min(self._name_hashes[table], default=default)
+
     def add_key(self, table: int, number: int, name: bytes) -> None:
         """Add a key that is not in the index."""
         if name:

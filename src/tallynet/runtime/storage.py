@@ -96,6 +96,8 @@ class Storage:
             self._write_cursor = resources.enter_context(contextlib.closing(self._writer.cursor()))
             self._enable_wal()
             self._sync_recovered_commits()
+            # No file of the database has a fragment of this height or an earlier one.
+            self.erased_height = self._find_erased_height()
             self._counter.write_record(CommitRecord(self.commit_count, self._decided_height))
             self._file_states = {str(file): file.stat() for file in list_database_files(path)}
             self._blobs = BlobFiles(path.parent)
@@ -206,6 +208,9 @@ class Storage:
                 self._blobs.add_names(blob_batch)
                 for key in new_keys:
                     self._index.add_key(*key)
+                # Until a checkpoint, the WAL still has the deleted rows.
+                limit = self.erased_height if self._is_checkpoint_due else decided_height
+                self.erased_height = min(limit, self._find_erased_height())
             on_done(error)
 
         self._thread.submit_job(commit, finish_write)
@@ -214,6 +219,12 @@ class Storage:
         """Raise `DatabaseDamagedError` if the files were deleted, replaced or overwritten."""
         with translate_errors(self._path):
             self._check_files()
+
+    def _find_erased_height(self) -> int:
+        open_height = self._index.find_last_number(Table.DECISION) + 1
+        return (
+            min(open_height, self._index.find_first_named_number(Table.FRAGMENT, open_height)) - 1
+        )
 
     def _run_due_checkpoint(self, commit_count: int) -> None:
         """One that fails or is blocked loses nothing, and is repeated after the next commit."""

@@ -43,7 +43,7 @@ function updateChildren(node, source) {
 async function refreshPage() {
   const warning = document.getElementById("disconnected");
   try {
-    const response = await fetch("./", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const response = await fetch(location.pathname, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(`HTTP status is ${response.status}`);
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
     updateNode(document.querySelector("main"), page.querySelector("main"));

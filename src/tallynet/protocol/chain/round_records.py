@@ -1,9 +1,20 @@
 """Describes a round to clients."""
 
+from typing import NamedTuple
+
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.interface import AbortedAttempt, CohortParticipation, RoundRecord
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.interface import AbortedAttempt, CohortParticipation, Key, RoundRecord, Table
 from tallynet.protocol.records.decision import Abort
 from tallynet.protocol.records.progress import Progress
+from tallynet.protocol.records.serialization import decode_value, encode_value
+
+_FINAL_TIME_KEY = Key(Table.CONFIRMATIONS, 1)
+
+
+class RoundSpan(NamedTuple):
+    seconds: float  # from its opening to its decision
+    vote_count: int
 
 
 def build_final_record(history: History, round_number: int) -> RoundRecord:
@@ -29,14 +40,14 @@ def build_final_record(history: History, round_number: int) -> RoundRecord:
         absent_cohorts=sorted(name for name, item in cohorts.items() if not item.participant_count),
         height=decision.height,
         decision_hash=decision.compute_hash().hex(),
-        opened_time=find_opened_time(history, round_number),
+        opened_time=_find_recorded_opened_time(history, round_number),
         quorum_time=decision.quorum_time,
         proposed_time=decision.proposed_unix_ms / 1000 or None,
     )
 
 
 def build_current_record(
-    history: History, height: int, is_sealed: bool, progress: Progress
+    history: History, disk: Disk, height: int, is_sealed: bool, progress: Progress
 ) -> RoundRecord:
     epoch = history.load_epoch(height)
     return RoundRecord(
@@ -46,14 +57,48 @@ def build_current_record(
         aborted_attempts=_list_aborted_attempts(history, epoch.round_number),
         registered_count=len(epoch.registry.members),
         progress=progress,
-        opened_time=find_opened_time(history, epoch.round_number),
+        opened_time=find_opened_time(history, disk, epoch.round_number),
     )
 
 
-def find_opened_time(history: History, round_number: int) -> float | None:
-    """Return when the decision that opened the round was proposed."""
+def store_final_time(disk: Disk, round_number: int, unix_time: float) -> None:
+    disk.write_row(_FINAL_TIME_KEY, encode_value((round_number, round(1000 * unix_time))))
+
+
+def read_final_unix_ms(disk: Disk, round_number: int) -> int:
+    """Return when this peer saw the confirmations of that round end, or 0."""
+    row = disk.read_row(_FINAL_TIME_KEY)
+    stored_round, unix_ms = (0, 0) if row is None else decode_value(row, tuple[int, int])
+    return unix_ms if stored_round == round_number else 0
+
+
+def find_opened_time(history: History, disk: Disk, round_number: int) -> float | None:
+    """Return when the round before `round_number`, which is not final, became final."""
     if round_number < 1:
         return None
+    unix_ms = read_final_unix_ms(disk, round_number - 1)
+    return unix_ms / 1000 or _find_previous_decision_time(history, round_number)
+
+
+def list_round_spans(history: History, round_numbers: range) -> list[RoundSpan]:
+    spans = []
+    for number in round_numbers:
+        decision, final = history.get_final(number)
+        if (opened_time := _find_recorded_opened_time(history, number)) is not None:
+            seconds = decision.proposed_unix_ms / 1000 - opened_time
+            spans.append(RoundSpan(seconds, len(final.participants)))
+    return spans
+
+
+def _find_recorded_opened_time(history: History, round_number: int) -> float | None:
+    """A proposer that has returned during the round has seen it open too late."""
+    decision = history.get_final(round_number)[0]
+    if decision.opened_unix_ms and decision.quorum_time is not None:
+        return min(decision.opened_unix_ms / 1000, decision.quorum_time)
+    return _find_previous_decision_time(history, round_number)
+
+
+def _find_previous_decision_time(history: History, round_number: int) -> float | None:
     decision = history.get_decision(history.list_heights(round_number).start - 1)
     return decision.proposed_unix_ms / 1000 or None
 

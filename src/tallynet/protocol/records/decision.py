@@ -114,6 +114,8 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     phones: PhoneChanges | None = None
     # First candidates of a role that an election has replaced. The second ones keep leading.
     demoted: PeerSet = NO_PEERS
+    # Like `proposed_unix_ms`: when the previous round became final, if it needed confirmations.
+    opened_unix_ms: Natural = 0
 
     @property
     def expired_phones(self) -> PeerSet:

@@ -1,6 +1,6 @@
 """The state of an open round, as the proposer reports it to every peer."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -10,7 +10,9 @@ from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.registry import Registry
 
 UnixTime = Annotated[float, Meta(ge=0, le=2**53)]
-UNTRUSTED_QUORUM_PREFIX = "too few of the reachable peers can vouch for their disks"
+# What only a proposer finds out, and no count shows.
+Obstacle = Literal["no_quorum", "no_storage_quorum", "cohort_minimum"]
+_UNTRUSTED_QUORUM = "too few of the reachable peers can vouch for their disks"
 
 
 class Progress(Struct, frozen=True, omit_defaults=True):
@@ -30,6 +32,7 @@ class Progress(Struct, frozen=True, omit_defaults=True):
     # Both are set while the round is decided, and waits for confirmations.
     confirmation_count: int | None = None
     confirmation_quorum: int | None = None
+    obstacle: Obstacle | None = None
 
 
 def needs_always_on_votes(admitted: PeerSet, registry: Registry, settings: Settings) -> bool:
@@ -44,7 +47,7 @@ def needs_always_on_votes(admitted: PeerSet, registry: Registry, settings: Setti
 def describe_untrusted_quorum(responders: Responders, has_conflict: bool) -> str:
     if has_conflict:
         return (
-            f"{UNTRUSTED_QUORUM_PREFIX} (a server that was resumed from a snapshot has proposed "
+            f"{_UNTRUSTED_QUORUM} (a server that was resumed from a snapshot has proposed "
             "two decisions, and they cannot tell which one was chosen)"
         )
     counts = {
@@ -52,7 +55,7 @@ def describe_untrusted_quorum(responders: Responders, has_conflict: bool) -> str
         "restarted": len(responders.restarted),
     }
     details = "; ".join(f"{name}: {count:,}" for name, count in counts.items() if count)
-    return f"{UNTRUSTED_QUORUM_PREFIX} ({details})"
+    return f"{_UNTRUSTED_QUORUM} ({details})"
 
 
 def describe_missing_quorum(reachable_count: int, registry: Registry, settings: Settings) -> str:

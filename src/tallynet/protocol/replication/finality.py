@@ -19,6 +19,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus, compute_share, count_required_confirmations
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.recent_removals import count_recent_removals
+from tallynet.protocol.chain.round_records import store_final_time
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.genesis import Settings
@@ -144,6 +145,9 @@ class Finality:
             state = FINAL_STATE
         if state != self._written_state:
             self._written_state = state
+            if state.is_final:
+                unix_time = self._clock.read_unix_time()
+                store_final_time(self._disk, self._decision.round_number, unix_time)
             self._disk.write_row(_KEY, encode_value((self._decision.compute_hash(), state)))
             self._disk.call_after_sync(partial(self._handle_sync, self._decision, state))
 

@@ -8,12 +8,18 @@ from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Status
 from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
 from tallynet.protocol.records.recovery_order import RecoveryOrder
+from tallynet.runtime.pace import Pace
 from tallynet.tally.accuracy import FleetAccuracy
 
 JSON_TYPE = "application/json"
 BINARY_TYPE = "application/octet-stream"
 MESSAGEPACK_TYPE = "application/msgpack"
 PROMETHEUS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+# "stalled": a wait for votes or confirmations has not advanced for unusually long. "blocked": the
+# cause is a fault.
+Health = Literal["healthy", "stalled", "blocked"]
 
 
 class PeerStatus(Status, frozen=True):
@@ -28,7 +34,14 @@ class PeerStatus(Status, frozen=True):
     minimum_label_votes: int = 1
     target_timeout_seconds: float = 0.0
     intermittent: bool = False  # this peer
+    straggler_timeout_seconds: float = 0.0
+    pace: Pace = Pace()
+    # These four are the `Diagnosis` of the other fields.
+    health: Health = "healthy"
     remedy: str = ""  # what an operator can do about `cause`
+    outlook: str = ""  # when the round is expected to be final, or since when it is stalled
+    estimated_final_time: float | None = None
+    last_erased_round: int = 0  # up to it, this peer's disk has no vote of another peer
     key_sequence: int = 0  # of the last key order that the network has applied
     # The rounds that this peer lacks, and that every server has answered it cannot supply.
     lost_label_rounds: list[int] = field(default_factory=list)
@@ -110,6 +123,7 @@ class CohortAttendance(Struct, frozen=True, kw_only=True):
     vote_count: int
     not_voted: list[int]  # without the unreachable peers
     unreachable: list[int]  # with or without a vote
+    not_confirmed: list[int] = []  # while the round waits for confirmations
 
 
 class Attendance(Struct, frozen=True):

@@ -12,9 +12,9 @@ from tallynet.runtime.api.bodies import (
     MemberEntry,
     MemberList,
 )
+from tallynet.runtime.api.diagnosis import explain_status
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.parameters import parse_timeout
-from tallynet.runtime.api.remedies import explain_status
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
 
@@ -96,12 +96,14 @@ class FleetRoutes:
                 raise ApiError(503, "unavailable", f"no proposer has answered: {explanation}")
             await self._driver.wait_for_progress(min(remaining, _POLL_SECONDS))
         status = self._driver.get_status()
+        unconfirmed = self._requests.find_unconfirmed_peers()
         cohorts = {
             name: CohortAttendance(
                 registered_count=len(indices),
                 vote_count=len(indices & reply.admitted),
                 not_voted=list(indices - reply.admitted - reply.unreachable),
                 unreachable=list(indices & reply.unreachable),
+                not_confirmed=list(indices & unconfirmed),
             )
             for name, indices in self._peer.registry.cohorts.items()
         }

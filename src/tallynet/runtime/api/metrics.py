@@ -12,9 +12,10 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoM
 from prometheus_client.registry import Collector
 
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.interface import Cause, Status
+from tallynet.protocol.interface import Cause
 from tallynet.protocol.messages.frames import WIRE_VERSION
-from tallynet.runtime.api.bodies import PeerStatus
+from tallynet.runtime.api.bodies import Health, PeerStatus
+from tallynet.runtime.api.status import collect_peer_status
 from tallynet.runtime.driver import Driver
 from tallynet.tally.accuracy import FleetAccuracy
 
@@ -31,7 +32,7 @@ def render_metrics(driver: Driver) -> bytes:
 def render_status_metrics(status: PeerStatus) -> bytes:
     """Return those that a phone has."""
     registry = CollectorRegistry()
-    registry.register(_StatusCollector(status, status.storage_error is not None, status.accuracy))
+    registry.register(_StatusCollector(status))
     ProcessCollector(registry=registry)
     return generate_latest(registry)
 
@@ -56,12 +57,19 @@ def _describe_gauges(gauges: Iterable[tuple[str, str, float | None]]) -> Iterato
             yield GaugeMetricFamily(f"tallynet_{name}", description, value)
 
 
+def _describe_choice(name: str, description: str, values: Iterable[str], current: str) -> Metric:
+    family = GaugeMetricFamily(f"tallynet_{name}", description, labels=[name])
+    for value in values:
+        family.add_metric([value], value == current)
+    return family
+
+
 class _StatusCollector(Collector):
-    def __init__(self, status: Status, is_failing: bool, accuracy: FleetAccuracy | None) -> None:
-        self._status, self._is_failing, self._accuracy = status, is_failing, accuracy
+    def __init__(self, status: PeerStatus) -> None:
+        self._status = status
 
     def collect(self) -> Iterator[Metric]:
-        status = self._status
+        status, progress = self._status, self._status.progress
         gauges = (
             ("ready", "1 if the peer is ready, 0 while it catches up.", status.state == "ready"),
             ("attempt", "Attempt of the open round.", status.attempt),
@@ -78,18 +86,34 @@ class _StatusCollector(Collector):
             ("reachable_peers", "Reachable always-on peers.", status.progress.reachable_count),
             ("decision_quorum", "Always-on peers that a decision needs.", status.decision_quorum),
             ("vote_pending", "1 while this peer's vote is not admitted.", status.vote == "pending"),
-            ("storage_failing", "1 while writes fail.", self._is_failing),
+            ("storage_failing", "1 while writes fail.", status.storage_error is not None),
+            ("confirmations", "Confirmations of the decided round.", progress.confirmation_count),
+            ("confirmation_quorum", "Confirmations that it needs.", progress.confirmation_quorum),
+            ("round_opened_timestamp_seconds", "When the round opened.", status.pace.opened_time),
+            (
+                "last_vote_timestamp_seconds",
+                "When this process last saw the number of votes rise.",
+                status.pace.last_vote_time,
+            ),
+            (
+                "estimated_final_timestamp_seconds",
+                "When the open round is expected to be final.",
+                status.estimated_final_time,
+            ),
+            (
+                "last_erased_round",
+                "Up to this round, the disk has no vote of another peer.",
+                status.last_erased_round,
+            ),
         )
         yield from _describe_gauges(gauges)
         yield InfoMetricFamily("tallynet_build", "The running release.", _describe_build())
-        causes = GaugeMetricFamily(
-            "tallynet_cause", "1 for the cause for which the round is not final.", labels=["cause"]
-        )
-        for cause in get_args(Cause):
-            causes.add_metric([cause], cause == status.cause)
-        yield causes
-        if self._accuracy is not None:
-            yield _describe_accuracy(self._accuracy)
+        description = "1 for the cause for which the round is not final."
+        yield _describe_choice("cause", description, get_args(Cause), status.cause)
+        description = "1 for whether the round is healthy, stalled or blocked."
+        yield _describe_choice("health", description, get_args(Health), status.health)
+        if status.accuracy is not None:
+            yield _describe_accuracy(status.accuracy)
         description = "Final rounds of the network."
         yield CounterMetricFamily("tallynet_final_rounds", description, status.last_final_round)
 
@@ -100,15 +124,10 @@ class _PeerCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         driver = self._driver
-        status, traffic = driver.get_status(), driver.transport.counters
+        status, traffic = collect_peer_status(driver), driver.transport.counters
         abort_count = driver.requests.abort_count
         disk, gateway = _measure_disk(driver.directory.state_path), driver.peer.gateway
         gauges = (
-            (
-                "round_opened_timestamp_seconds",
-                "When the round opened.",
-                driver.requests.opened_time,
-            ),
             ("connections", "Established peer connections.", driver.transport.count_connections()),
             (
                 "gateway_signing",
@@ -139,8 +158,7 @@ class _PeerCollector(Collector):
             ("handshakes", "Completed handshakes.", traffic.handshakes),
             ("connection_failures", "Refused, reset or timed-out connections.", traffic.failures),
         )
-        is_failing, accuracy = driver.storage_error is not None, driver.requests.read_accuracy()
-        yield from _StatusCollector(status, is_failing, accuracy).collect()
+        yield from _StatusCollector(status).collect()
         yield from _describe_gauges(gauges)
         for name, description, value in counters:
             yield CounterMetricFamily(f"tallynet_{name}", description, value)

@@ -5,12 +5,11 @@ import contextlib
 import time
 import weakref
 from collections.abc import Awaitable, Callable
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 
-from tallynet.protocol.genesis import Settings
-from tallynet.protocol.interface import Status, VoteResult, VoteState
+from tallynet.protocol.interface import VoteResult, VoteState
 from tallynet.protocol.peer import DEFAULT_TIMING
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
@@ -18,9 +17,9 @@ from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
     MESSAGEPACK_TYPE,
     MembershipRequest,
-    PeerStatus,
     Pending,
 )
+from tallynet.runtime.api.diagnosis import append_fault, explain_status
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.npz import NpzEncoder
 from tallynet.runtime.api.openapi import build_openapi_document
@@ -30,10 +29,9 @@ from tallynet.runtime.api.parameters import (
     parse_row_range,
     parse_timeout,
 )
-from tallynet.runtime.api.remedies import REMEDIES, append_fault, explain_status
 from tallynet.runtime.api.router import Route
+from tallynet.runtime.api.status import collect_peer_status
 from tallynet.runtime.api.votes import DEFAULT_VOTE_TIMEOUT_SECONDS, build_vote_response, read_vote
-from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.driver import Driver
 from tallynet.runtime.tasks import run_in_thread
 from tallynet.tally.labels import Labels
@@ -78,20 +76,7 @@ class Routes:
         ]
 
     async def get_status(self, _: Request) -> Response:
-        status = self._driver.get_status()
-        lost_label_rounds, lost_tally_rounds = self._requests.list_lost_rounds()
-        return build_json_response(
-            build_peer_status(
-                status,
-                self._driver.directory,
-                self._peer.settings,
-                key_sequence=self._peer.keyring.sequence,
-                storage_error=self._driver.storage_error,
-                lost_label_rounds=lost_label_rounds,
-                lost_tally_rounds=lost_tally_rounds,
-                accuracy=self._requests.read_accuracy(),
-            )
-        )
+        return build_json_response(collect_peer_status(self._driver))
 
     async def put_vote(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
@@ -359,25 +344,6 @@ class Routes:
     def _build_catching_up_error(self) -> ApiError:
         explanation = explain_status(self._driver.get_status())
         return ApiError(503, "catching_up", f"the peer is catching up: {explanation}")
-
-
-def build_peer_status(
-    status: Status, directory: PeerDirectory, settings: Settings, **fields: Any
-) -> PeerStatus:
-    return PeerStatus(
-        **msgspec.structs.asdict(status),
-        intermittent=directory.config.member.is_intermittent,
-        remedy=REMEDIES.get(status.cause, ""),
-        probe_count=settings.probe_count,
-        class_count=settings.class_count,
-        averaged_probe_count=settings.averaged_probe_count,
-        minimum_label_votes=settings.minimum_label_votes,
-        target_timeout_seconds=settings.target_timeout_seconds,
-        task_digest=settings.task_digest,
-        genesis_digest=directory.genesis_digest.hex(),
-        has_accuracy_probes=bool(settings.has_accuracy_probes),
-        **fields,
-    )
 
 
 def _verify_changes(keyring: Keyring, request: MembershipRequest) -> None:

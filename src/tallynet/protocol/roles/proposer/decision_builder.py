@@ -8,6 +8,8 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.released_votes import ReleasedVotes
+from tallynet.protocol.chain.round_records import read_final_unix_ms
+from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.records.decision import (
     BOOTSTRAP_HEIGHT,
@@ -38,6 +40,7 @@ class DecisionBuilder:
     def __init__(
         self,
         environment: Environment,
+        disk: Disk,
         history: History,
         supervisor: Supervisor,
         released: ReleasedVotes,
@@ -53,6 +56,7 @@ class DecisionBuilder:
         self._settings = history.epoch.settings
         self._timing = environment.identity.timing
         self._incumbents = environment.incumbents
+        self._disk = disk
         self._history = history
         self._epoch = epoch = history.epoch
         self._supervisor = supervisor
@@ -162,6 +166,7 @@ class DecisionBuilder:
             plan.applied,
             proposed_unix_ms=round(1000 * self._clock.read_unix_time()),
             quorum_age_ms=round(1000 * self._supervisor.quorum_age_seconds),
+            opened_unix_ms=read_final_unix_ms(self._disk, epoch.round_number - 1),
             is_rebalance_requested=isinstance(outcome, Checkpoint) and not keeps_layout,
             leaving=plan.leaving,
             stored=sums,

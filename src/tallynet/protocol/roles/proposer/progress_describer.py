@@ -9,6 +9,7 @@ from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.progress import (
+    Obstacle,
     Progress,
     describe_missing_quorum,
     describe_untrusted_quorum,
@@ -74,16 +75,18 @@ class ProgressDescriber:
             self._count_reachable_peers(),
             len(supervisor.find_open_cells()),
         )
+        obstacle: Obstacle | None = None
         if reachable_count < self._quorum:
             reason = describe_missing_quorum(reachable_count, self._epoch.registry, self._settings)
         elif self._quorum_reason:
-            reason = self._quorum_reason
+            obstacle, reason = "no_quorum", self._quorum_reason
         elif abort := supervisor.find_abort_cause():
             reason = abort.reason
         elif supervisor.awaits_storage:
+            obstacle = "no_storage_quorum"
             reason = (
                 "the round's votes are waiting for a majority of the servers, which must store "
-                "their sum or supply it. Start the unreachable servers, or remove them"
+                "their sum or supply it"
             )
         elif supervisor.phase is Phase.TALLYING:
             reason = "the votes are being tallied and the result decided"
@@ -95,6 +98,7 @@ class ProgressDescriber:
             reason = supervisor.target.describe_shortfall(supervisor.vote_count)
         elif shortfall := supervisor.find_shortfall():
             reason = shortfall
+            obstacle = "cohort_minimum" if supervisor.vote_count >= self._vote_quorum else None
         elif (
             missing := supervisor.reachable - supervisor.admitted - self._epoch.registry.non_voting
         ):
@@ -112,6 +116,7 @@ class ProgressDescriber:
             *times,
             not supervisor.has_enough_votes
             and needs_always_on_votes(supervisor.admitted, self._epoch.registry, self._settings),
+            obstacle=obstacle,
         )
 
     def _count_reachable_peers(self) -> int:

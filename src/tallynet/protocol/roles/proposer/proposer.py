@@ -99,6 +99,7 @@ class Proposer:
         self._polls = polls = StablePolls(self._clock)
         self._builder = DecisionBuilder(
             environment,
+            disk,
             history,
             self.supervisor,
             released,
