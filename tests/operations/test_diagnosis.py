@@ -31,7 +31,8 @@ SERVERS, PHONES = range(3), range(3, 8)  # a round needs 5 votes and 5 confirmat
 COUNT_FRAGMENTS = f"""
 import sqlite3, sys
 database = sqlite3.connect(f"file:{{sys.argv[1]}}?mode=ro", uri=True)
-print(database.execute("SELECT count(*) FROM rows WHERE kind = {Table.FRAGMENT:d}").fetchone()[0])
+query = "SELECT count(*) FROM entries WHERE kind = {Table.FRAGMENT:d}"
+print(database.execute(query).fetchone()[0])
 """
 
 

@@ -9,6 +9,7 @@ from typing import TypeVar
 
 import msgspec
 
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import VoteResult, VoteState
 from tallynet.protocol.peer import DEFAULT_TIMING
 from tallynet.protocol.records.keyring import Keyring
