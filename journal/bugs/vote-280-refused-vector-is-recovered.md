@@ -28,8 +28,10 @@ The manual said that Y's first request got 202. That was wrong for a request tha
 
 The process that has uploaded a vector now answers 202 for it until the round is decided. `test_uploaded_vector_is_not_refused_before_its_round_is_final` fails without that.
 
-What remains is a 409 from a *later* process, for a vector that an earlier request, which got 202 or no answer, gets counted. No design closes that for free. The survivors have Y's fragments and no log, and the
-same disks result if Y was acknowledged and the holders of its log entry were lost. The later process, without its disk, cannot tell Y from a vector that was never uploaded. So one of three must go:
+## A 409 from a later process
+
+That left a 409 from a *later* process, for a vector that an earlier request, which got 202 or no answer, gets counted. The survivors have Y's fragments and no log, and the
+same disks result if Y was acknowledged and the holders of its log entry were lost. We first concluded that one of three must go, and that each harms a commoner case than it fixes:
 
 | give up | cost |
 | --- | --- |
@@ -37,7 +39,19 @@ same disks result if Y was acknowledged and the holders of its log entry were lo
 | The prompt 409 of a peer that has lost its disk | Every restarted learner with another vector waits for a whole round. |
 | Uploads after a lost disk, while holders that could rebuild a vote are silent | That voter cannot vote during a partition, even if the quorum needs it. |
 
-Each harms a commoner case than it fixes, and the remaining 409 is true to the API: that request had no effect. The simulator exempts only a vector that was first submitted before its voter had any acknowledgement.
+The wrong premise was that the later process cannot tell Y from a vector that was never uploaded. Its disk cannot, but the holders can. So only the prompt 409 *while a holder is silent* must go.
+
+| option | verdict |
+| --- | --- |
+| 202 until the round is final, in every process that started during the round | Exact, but a round opens as its predecessor ends, so that is every restarted peer, and each that starts late in round 1. |
+| Trust a disk that is proven current | An upload does not wait for the fsync of its vote, so `kill -9` can lose the record. Waiting would slow every round. |
+| The leader remembers each `SlotFree` | It must then be an entry of the log, and survive checkpoints and aborts. |
+| **Ask the holders, only when about to refuse** (`roles/voter/sent_vectors.py`) | No message in a normal round. One round trip for a second vector. |
+
+The process asks the holders of each height that began before it and whose votes a recovery can still use. Meanwhile it answers 503, which claims nothing. If one has the vector, or is silent for 4 s, the answer is 202 until the round is final.
+A vector that no holder has gets 409, even if a lost disk had it, or it was saved while its slot was unknown: it is never submitted again, so nothing can count it. The simulator's exemption for peers is gone.
+
+`test_vector_that_a_recovery_counts_was_never_refused` is the whole order of events; it got 409 and then counted that vector. Two older tests had asserted that 409.
 
 ## Test
 

@@ -47,6 +47,7 @@ TYPES_BY_ROLES = [
     (ENROLLED, "Decided HistoryPage"),  # the handshake admits only acceptors
     (SERVERS | {"unregistered"}, "Heartbeat"),  # of node 0
     (REGISTERED, "ChangeRequest FreshnessRequest AttendanceRequest TunneledMessage"),
+    (REGISTERED, "VoteIdsRequest"),
     (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
     (
         SERVERS,
@@ -55,7 +56,7 @@ TYPES_BY_ROLES = [
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest IncrementRequest"
         " StoreBlob BlobReceipt BlobRequest BlobReply RunningPhones IdlePhones"
-        " ConfirmationRequest ConfirmationReply",
+        " ConfirmationRequest ConfirmationReply VoteIdsReply",
     ),
     (
         SERVERS,

@@ -13,6 +13,7 @@ from tests.simulation.support import (
     run_round,
     start_fleet,
     start_peers,
+    wait_for_answer,
 )
 from tests.simulation.test_repeated_votes import FIRST, SECOND, poll_vote, start_with_voter
 
@@ -34,7 +35,7 @@ def test_restarted_voter_repeats_its_acknowledgement_without_its_leader():
 
     assert get_status(simulation, voter).vote == "admitted"
     assert poll_vote(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
-    assert poll_vote(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
 
 
 def test_voter_supplies_its_vote_that_a_checkpoint_has_recovered():

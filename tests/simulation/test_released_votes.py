@@ -36,7 +36,7 @@ from tests.simulation.support import (
     submit_votes,
     wait_for_answer,
 )
-from tests.simulation.test_repeated_votes import FIRST, SECOND
+from tests.simulation.test_repeated_votes import FIRST, SECOND, THIRD
 
 
 def get_id(values):
@@ -91,10 +91,18 @@ def leave_unadmitted_vector(simulation, voter, holders):
     cut = simulation.cut_off_peers(holders)
     start_peers(simulation, [voter])
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    check_not_refused(simulation, voter, SECOND)
     return cut
 
 
-def test_refused_vector_is_not_recovered_by_its_only_holder():
+def check_not_refused(simulation, voter, values):
+    for _ in range(10):
+        assert poll_vote(simulation, voter, values) is not VoteState.ALREADY_VOTED
+        simulation.scheduler.advance_time(0.5)
+    assert poll_vote(simulation, voter, values) is VoteState.PENDING
+
+
+def test_displaced_vector_is_not_recovered_by_its_only_holder():
     simulation, servers, _ = start_fleet(
         6, 0, outbound_only_count=11, straggler_timeout_seconds=2.0
     )
@@ -103,7 +111,6 @@ def test_refused_vector_is_not_recovered_by_its_only_holder():
     voter = next(phone for phone in phones if next(cell.iterate_holders(phone)) not in roles)
     holder = next(cell.iterate_holders(voter))
     cut = leave_unadmitted_vector(simulation, voter, [holder])
-    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
     simulation.stop_peers([voter])
     simulation.scheduler.advance_time(20)  # the queued fragments of `FIRST` are dropped
 
@@ -132,7 +139,6 @@ def test_logged_vector_is_recovered_although_a_cut_off_minority_has_another():
     minority = [peer for peer in servers if peer not in (status.cell_leader, status.proposer)][:2]
     assert len(minority) >= simulation.chain.epoch.layout.slice_count
     cut = leave_unadmitted_vector(simulation, voter, minority)
-    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
     simulation.stop_peers([voter])
     simulation.network.remove_cut(cut)
     abort_attempt(simulation, status.cell_leader)
@@ -159,6 +165,21 @@ def test_second_vector_does_not_block_the_recovery_by_holders_without_the_log(fi
     remove_lost_servers(simulation, survivors[0], set(servers) - set(survivors))
 
     assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.get(voter) == get_id(first)
+
+
+def test_vector_that_a_recovery_counts_was_never_refused():
+    """vote-280: only the holders of the unadmitted vector survive."""
+    simulation, servers, _ = start_fleet(7, 0, outbound_only_count=11)
+    status, voter = get_status(simulation, 0), 17
+    survivors = [peer for peer in servers if peer not in (status.cell_leader, status.proposer)][:2]
+    lost_servers = set(servers) - set(survivors)
+    cut = leave_unadmitted_vector(simulation, voter, survivors)
+    simulation.stop_peers([voter, *lost_servers])
+    simulation.network.remove_cut(cut)
+    submit_votes(simulation, [*survivors, *range(len(servers), voter)])
+    remove_lost_servers(simulation, survivors[0], lost_servers)
+
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.get(voter) == get_id(SECOND)
 
 
 def test_voter_that_lost_its_disk_cannot_replace_its_vector_after_an_abort():
@@ -214,7 +235,8 @@ def test_saved_vector_is_not_refused_while_an_abort_can_release_the_listed_one(
     assert run_round(simulation, servers).counted[voter] == get_id(SECOND)
 
 
-def test_uploaded_vector_is_not_refused_before_its_round_is_final():
+@pytest.mark.parametrize("fault", [None, "restart", "wipe", "checkpoint_and_wipe"])
+def test_uploaded_vector_is_not_refused_before_its_round_is_final(fault):
     """vote-280: holders have it, so a recovery could count it although another is admitted."""
     simulation, servers, voter = start_with_outbound_only_voter()
     status = get_status(simulation, 0)
@@ -234,8 +256,19 @@ def test_uploaded_vector_is_not_refused_before_its_round_is_final():
     )
     simulation.network.lost_types = set()
     simulation.scheduler.advance_time(1)
-    assert poll_vote(simulation, voter, SECOND) is VoteState.PENDING
+    if fault == "checkpoint_and_wipe":
+        simulation.network.lost_types = {StoreBlob}  # a stored sum would erase the fragments
+        request_checkpoint(simulation)
+    if fault == "restart":
+        simulation.stop_peers([voter])
+    elif fault is not None:
+        simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    check_not_refused(simulation, voter, SECOND)
+    assert wait_for_answer(simulation, voter, THIRD) is VoteState.ALREADY_VOTED
 
+    simulation.network.lost_types = set()
     assert run_round(simulation, servers).counted[voter] == get_id(FIRST)
     simulation.wait_for_catch_up([voter], TIMEOUT_SECONDS)
     assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED

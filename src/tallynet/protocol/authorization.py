@@ -322,6 +322,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     blobs.BlobReply: Sender.is_server,
     tallying.ClosedSetRequest: Sender.is_server_or_voter_of_named_cell,
     tallying.ClosedSetReply: Sender.is_server_or_voter_of_named_cell,
+    tallying.VoteIdsRequest: Sender.is_registered,
+    tallying.VoteIdsReply: Sender.is_server,
     tallying.FragmentsRequest: Sender.is_custodian,
     tallying.FragmentsReply: Sender.is_fragment_source,
     tallying.RestoreRequest: Sender.is_custodian,

@@ -23,6 +23,7 @@ from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.transfer_gate import TransferGate
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.coordination.peer_services import PeerServices
+from tallynet.protocol.dispatcher import Handlers
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.detector import FailureDetector
@@ -50,6 +51,7 @@ from tallynet.protocol.messages.membership import JoinRequest
 from tallynet.protocol.messages.monitoring import (
     Heartbeat,
 )
+from tallynet.protocol.messages.tallying import VoteIdsReply
 from tallynet.protocol.placement.delegation import estimate_fragment_seconds
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.keyring import Keyring
@@ -246,6 +248,7 @@ class Peer:
         gateway_handlers = (
             self.gateway.handlers if self.gateway else build_plain_handlers(environment, history)
         )
+        vote_id_handlers: Handlers = {VoteIdsReply: listed_vote.sent_vectors.handle_reply}
         self._inbox = Inbox(
             services,
             self._sequence,
@@ -256,7 +259,7 @@ class Peer:
             self._membership,
             self._meter,
             self._height_states.handle_message,
-            gateway_handlers | self._blobs.handlers,
+            gateway_handlers | self._blobs.handlers | vote_id_handlers,
         )
         self._dispatcher = self._inbox.dispatcher
         self.requests = ClientRequests(

@@ -31,8 +31,8 @@ class _Submission:
     acknowledged_attempts: set[int] = field(default_factory=set)
     acknowledged_disk_loss_count: int | None = None  # of the node, at the last acknowledgement
     is_refused: bool = False  # whether its last answer was `already_voted`
-    # Whether another vector of its voter was acknowledged before its first submission.
-    is_second: bool = False
+    # Whether a phone first submitted it before any vector of that phone was acknowledged.
+    is_exempt: bool = False
 
 
 @dataclass
@@ -75,8 +75,9 @@ class PromiseChecker:
             if round_number > process.peer.last_final_round + 1:
                 raise ViolationError("order", f"peer {key[0]} takes a vote of round {round_number}")
             if (submission := self._submissions[round_number].get(key)) is None:
-                is_second = key[0] in self._acknowledged_voters[round_number]
-                submission = _Submission(process.start_count, is_second=is_second)
+                is_first = key[0] not in self._acknowledged_voters[round_number]
+                is_exempt = is_first and process.phone is not None
+                submission = _Submission(process.start_count, is_exempt=is_exempt)
                 self._submissions[round_number][key] = submission
             if round_number not in self.rounds:
                 self._vectors[key] = vote.vector
@@ -240,7 +241,7 @@ class PromiseChecker:
             self._check_acknowledged_vote(round_number, peer, vote_id)
 
     def _is_refused(self, vote: tuple[int, VoteId], final: Decision) -> bool:
-        """Of two vectors that were pending together, a recovery can count the refused one."""
+        """Of two pending vectors of a phone, a recovery can count the refused one."""
         submission = self._submissions[final.round_number][vote]
         if not submission.is_refused:
             return False
@@ -249,7 +250,7 @@ class PromiseChecker:
         )
         batches = (b for item in outcomes if isinstance(item, Checkpoint) for b in item.recovered)
         is_recovered = any(vote in batch.vote_ids.items() for batch in batches)
-        return submission.is_second or not is_recovered
+        return not (submission.is_exempt and is_recovered)
 
     def _check_first_record(self, record: RoundRecord, final_round: FinalRound) -> None:
         decision, radix = final_round.decision, record.tally_digest_radix or 0

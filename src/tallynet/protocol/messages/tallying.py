@@ -32,6 +32,14 @@ class ClosedSetReply(TallyMessage, tag=41):
     own_vote_id: VoteId | None = None  # without `closed_set`: the sender's vote in a final round
 
 
+class VoteIdsRequest(TallyMessage, tag=163):
+    """Asks which of the sender's own vectors the receiver has fragments of."""
+
+
+class VoteIdsReply(TallyMessage, tag=164):
+    vote_ids: list[VoteId]
+
+
 class TaskRequest(TallyMessage, tag=42):
     edge: Edge
     unreachable: PeerSet

@@ -8,6 +8,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.interface import Key, Table, VoteResult, VoteState
 from tallynet.protocol.records.cell_log import get_vote_id, is_id_of_vote
 from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.voter.sent_vectors import SentVectors
 from tallynet.protocol.services.tallying.height_states import HeightStates
 
 
@@ -28,13 +29,7 @@ class ListedVote:
         self._history = history
         self._states = states
         self._freshness = freshness
-        self._upload = (0, b"")  # the round and the digest of this process's last upload
-
-    def record_upload(self, round_number: int, digest: bytes) -> None:
-        self._upload = (round_number, digest)
-
-    def has_uploaded(self, round_number: int, digest: bytes) -> bool:
-        return self._upload == (round_number, digest)
+        self.sent_vectors = SentVectors(environment, history, freshness)
 
     def find_admitted_attempt(self, heights: range, digest: bytes) -> int:
         """Return the last attempt that admitted that vector at one of `heights`, or 0."""

@@ -118,13 +118,13 @@ class Voter:
         self._codec.prepare_slices(self._cell.slice_count)
 
     def submit_vote(self, vote: Vote) -> VoteResult:
-        """A vector that this process has uploaded stays pending: a recovery may yet count it."""
+        """A vector that any process has uploaded stays pending: a recovery may yet count it."""
         result = self._check_vote(vote)
-        if result.state is VoteState.ALREADY_VOTED and self._listed_vote.has_uploaded(
-            self._epoch.round_number, vote.digest
-        ):
+        if result.state not in (VoteState.ALREADY_VOTED, VoteState.CATCHING_UP):
+            return result
+        if is_sent := self._listed_vote.sent_vectors.check_sent(vote.digest):
             return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote.digest))
-        return result
+        return VoteResult(VoteState.CATCHING_UP) if is_sent is None else result
 
     def _check_vote(self, vote: Vote) -> VoteResult:
         if self.is_listed:
@@ -265,7 +265,7 @@ class Voter:
             # As a leader, it tells the proposer which holders it misses.
             self._request_admission(self._index, self._index, digest)
         if self._should_disperse and not self._is_answered and self._may_upload(digest):
-            self._listed_vote.record_upload(self._epoch.round_number, digest)
+            self._listed_vote.sent_vectors.record_upload(digest)
             self._uploader.ensure_upload(get_vote_id(digest), self._saved.slices, self._vector)
 
     def _select_other_leaders(self, leader: int | None) -> PeerSet:

@@ -25,6 +25,8 @@ from tallynet.protocol.messages.tallying import (
     TaskRefusal,
     TaskRequest,
     TaskResult,
+    VoteIdsReply,
+    VoteIdsRequest,
 )
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import Admissions
@@ -236,6 +238,10 @@ class HeightStates:
                 self.get_store(height).handle_closed_set_request(sender, message)
             case ClosedSetReply():
                 self.get_store(height).handle_closed_set_reply(sender, message)
+            case VoteIdsRequest():
+                vote_ids = list(self.get_store(height).fragment_store.list_vote_ids(sender))
+                reply = VoteIdsReply(self._history.height, height, vote_ids)
+                self._environment.outbox.send_message(sender, reply)
             case FragmentsRequest():
                 self.get_store(height).handle_fragments_request(sender, message)
             case TaskRequest() | TaskResult() | TaskRefusal():
