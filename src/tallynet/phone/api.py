@@ -29,6 +29,7 @@ from tallynet.runtime.api.bodies import (
     Pending,
 )
 from tallynet.runtime.api.diagnosis import attach_diagnosis, explain_status
+from tallynet.runtime.api.endpoints import Endpoint
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.openapi import build_openapi_document
 from tallynet.runtime.api.parameters import parse_path_number, parse_row_range, parse_timeout
@@ -67,27 +68,27 @@ class PhoneRoutes:
         self._logged_state: tuple[bool, int] | None = None
 
     def list_routes(self) -> list[Route]:
-        server_paths = ("/v1/membership", "/v1/membership/cancel", "/v1/recovery")
+        orders = [endpoint for endpoint in Endpoint if endpoint.value.method == "POST"]
         return [
-            Route("GET", "/v1/status", self._get_status),
-            Route("PUT", "/v1/rounds/{round}/vote", self._put_vote),
-            Route("GET", "/v1/rounds/{round}", self._get_record),
-            Route("GET", "/v1/rounds/{round}/labels", self._get_labels),
-            Route("GET", "/v1/rounds/{round}/count-exponents", self._get_count_exponents),
-            Route("GET", "/v1/rounds/{round}/tally", self._get_tally),
-            Route("GET", "/v1/decisions/{height}", self._get_decision),
-            Route("GET", "/v1/members", self._pass_request),
-            Route("GET", "/v1/attendance", self._pass_request),
-            Route("GET", "/v1/genesis", self._get_genesis),
-            Route("GET", "/v1/openapi.json", self._get_openapi),
-            *(Route("POST", path, self._refuse_order) for path in server_paths),
+            Route(Endpoint.GET_STATUS, self._get_status),
+            Route(Endpoint.PUT_VOTE, self._put_vote),
+            Route(Endpoint.GET_ROUND, self._get_record),
+            Route(Endpoint.GET_LABELS, self._get_labels),
+            Route(Endpoint.GET_COUNT_EXPONENTS, self._get_count_exponents),
+            Route(Endpoint.GET_TALLY, self._get_tally),
+            Route(Endpoint.GET_DECISION, self._get_decision),
+            Route(Endpoint.GET_MEMBERS, self._pass_request),
+            Route(Endpoint.GET_ATTENDANCE, self._pass_request),
+            Route(Endpoint.GET_GENESIS, self._get_genesis),
+            Route(Endpoint.GET_OPENAPI, self._get_openapi),
+            *(Route(endpoint, self._refuse_order) for endpoint in orders),
             *self.list_monitoring_routes(),
         ]
 
     def list_monitoring_routes(self) -> list[Route]:
         return [
-            Route("GET", "/metrics", self._get_metrics),
-            Route("GET", "/healthz", self._get_health),
+            Route(Endpoint.GET_METRICS, self._get_metrics),
+            Route(Endpoint.GET_HEALTH, self._get_health),
         ]
 
     def attach_phone(self, phone: RunningPhone, host: EventLoopHost) -> None:

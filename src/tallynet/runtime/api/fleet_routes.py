@@ -13,6 +13,7 @@ from tallynet.runtime.api.bodies import (
     MemberList,
 )
 from tallynet.runtime.api.diagnosis import explain_status
+from tallynet.runtime.api.endpoints import Endpoint
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.parameters import parse_timeout
 from tallynet.runtime.api.router import Route
@@ -37,8 +38,8 @@ class FleetRoutes:
 
     def list_routes(self) -> list[Route]:
         return [
-            Route("GET", "/v1/members", self.get_members),
-            Route("GET", "/v1/attendance", self.get_attendance),
+            Route(Endpoint.GET_MEMBERS, self.get_members),
+            Route(Endpoint.GET_ATTENDANCE, self.get_attendance),
         ]
 
     async def get_members(self, _: Request) -> Response:

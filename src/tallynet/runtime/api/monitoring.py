@@ -1,6 +1,7 @@
 """`/metrics` and `/healthz`, which `--metrics-listen` also serves without a token."""
 
 from tallynet.runtime.api.bodies import PROMETHEUS_TYPE
+from tallynet.runtime.api.endpoints import Endpoint
 from tallynet.runtime.api.exchange import ApiError, Request, Response
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
@@ -12,8 +13,8 @@ class MonitoringRoutes:
 
     def list_routes(self) -> list[Route]:
         return [
-            Route("GET", "/metrics", self.get_metrics),
-            Route("GET", "/healthz", self.get_health),
+            Route(Endpoint.GET_METRICS, self.get_metrics),
+            Route(Endpoint.GET_HEALTH, self.get_health),
         ]
 
     async def get_metrics(self, _: Request) -> Response:

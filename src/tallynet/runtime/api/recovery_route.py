@@ -8,6 +8,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.protocol.roles.proposer.recovery import QUORUM_REFUSAL, RecoveryPlan
 from tallynet.runtime.api.bodies import RecoveryRequest, RecoveryResult
+from tallynet.runtime.api.endpoints import Endpoint
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.parameters import parse_timeout
 from tallynet.runtime.api.router import Route
@@ -24,7 +25,7 @@ class RecoveryRoute:
         self._peer = driver.peer
 
     def list_routes(self) -> list[Route]:
-        return [Route("POST", "/v1/recovery", self.post_recovery)]
+        return [Route(Endpoint.POST_RECOVERY, self.post_recovery)]
 
     async def post_recovery(self, request: Request) -> Response:
         deadline = time.monotonic() + parse_timeout(request, DEFAULT_RECOVERY_TIMEOUT_SECONDS)

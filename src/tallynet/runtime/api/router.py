@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple
 
+from tallynet.runtime.api.endpoints import Endpoint
 from tallynet.runtime.api.exchange import ApiError, Headers, Request, Response
 from tallynet.runtime.api.proof import CHALLENGE_HEADER, PROOF_HEADER, build_proof, is_relayed
 from tallynet.runtime.api.tokens import derive_read_token
@@ -14,9 +15,16 @@ _QUOTED_PATH_LENGTH = 100
 
 
 class Route(NamedTuple):
-    method: str
-    path: str  # a segment `{name}` is a parameter
+    endpoint: Endpoint
     handler: Callable[[Request], Awaitable[Response]]
+
+    @property
+    def method(self) -> str:
+        return self.endpoint.value.method
+
+    @property
+    def path(self) -> str:
+        return self.endpoint.value.path
 
 
 class RouteTable:

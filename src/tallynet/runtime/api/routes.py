@@ -21,6 +21,7 @@ from tallynet.runtime.api.bodies import (
     Pending,
 )
 from tallynet.runtime.api.diagnosis import append_fault, explain_status
+from tallynet.runtime.api.endpoints import Endpoint
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.npz import NpzEncoder
 from tallynet.runtime.api.openapi import build_openapi_document
@@ -63,17 +64,17 @@ class Routes:
 
     def list_routes(self) -> list[Route]:
         return [
-            Route("GET", "/v1/status", self.get_status),
-            Route("PUT", "/v1/rounds/{round}/vote", self.put_vote),
-            Route("GET", "/v1/rounds/{round}", self.get_record),
-            Route("GET", "/v1/rounds/{round}/labels", self.get_labels),
-            Route("GET", "/v1/rounds/{round}/count-exponents", self.get_count_exponents),
-            Route("GET", "/v1/rounds/{round}/tally", self.get_tally),
-            Route("GET", "/v1/decisions/{height}", self.get_decision),
-            Route("GET", "/v1/genesis", self.get_genesis),
-            Route("POST", "/v1/membership", self.post_membership),
-            Route("POST", "/v1/membership/cancel", self.cancel_removals),
-            Route("GET", "/v1/openapi.json", self.get_openapi),
+            Route(Endpoint.GET_STATUS, self.get_status),
+            Route(Endpoint.PUT_VOTE, self.put_vote),
+            Route(Endpoint.GET_ROUND, self.get_record),
+            Route(Endpoint.GET_LABELS, self.get_labels),
+            Route(Endpoint.GET_COUNT_EXPONENTS, self.get_count_exponents),
+            Route(Endpoint.GET_TALLY, self.get_tally),
+            Route(Endpoint.GET_DECISION, self.get_decision),
+            Route(Endpoint.GET_GENESIS, self.get_genesis),
+            Route(Endpoint.POST_MEMBERSHIP, self.post_membership),
+            Route(Endpoint.POST_MEMBERSHIP_CANCEL, self.cancel_removals),
+            Route(Endpoint.GET_OPENAPI, self.get_openapi),
         ]
 
     async def get_status(self, _: Request) -> Response:
