@@ -97,7 +97,8 @@ def create_cluster(
         for name, value in collect_settings(workload).items()
     ]
     if workload.learner_peers:
-        from benchmarks.harness.learner import build_task  # only learners need tallynet's code
+        # Only learners need tallynet's code.
+        from benchmarks.harness.learner_task import build_task
 
         options += build_task(workload).format_init_options().split()
     run_command("cluster", "init", directory, "--roster", roster_path, *options)

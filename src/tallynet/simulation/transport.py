@@ -2,8 +2,10 @@
 
 import heapq
 from collections import defaultdict
+from collections.abc import Sized
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
+from random import Random
+from typing import Protocol
 
 from tallynet.protocol.messages.frames import TRAILER_FRAME
 from tallynet.protocol.messages.frames_in_transit import FramesInTransit
@@ -19,9 +21,7 @@ from tallynet.runtime.transfer_monitor import (
 from tallynet.simulation.frames import Frame
 from tallynet.simulation.link import HEADER_BYTES, MAX_PACKET_BYTES, Link
 from tallynet.simulation.node import Process
-
-if TYPE_CHECKING:
-    from tallynet.simulation.network import Network
+from tallynet.simulation.scheduler import Scheduler
 
 LIMITS = TransportLimits()
 SEGMENT_BYTES = MAX_PACKET_BYTES - HEADER_BYTES
@@ -64,8 +64,33 @@ class _Socket:
     burst: tuple[float, int, float] = (0, 0, -1e9)  # slow start: start, bytes, last departure
 
 
+class Medium(Protocol):
+    """What a transport needs of the network between the links."""
+
+    scheduler: Scheduler
+    random: Random
+    delivery_rate: float
+    is_counting_types: bool
+    delivery_times: dict[str, float]
+    transports: dict[int, "Transport"]
+    path_mtus: dict[int, int]
+    max_frame_bytes: int
+
+    @property
+    def cuts(self) -> Sized: ...
+    def is_cut(self, source: int, destination: int, packet_bytes: int) -> bool: ...
+    def compute_arrival_time(
+        self, frame: Frame, link_time: float, previous_time: float
+    ) -> float: ...
+    def deliver_frame(self, source: int, destination: int, frame: Frame) -> None: ...
+    def fail_connection(self, source: int, destination: int) -> None: ...
+    def report_failure(
+        self, process: Process | None, peer: int, is_refused: bool = False
+    ) -> None: ...
+
+
 class Transport:
-    def __init__(self, network: "Network", index: int, link: Link, is_dialable: bool) -> None:
+    def __init__(self, network: Medium, index: int, link: Link, is_dialable: bool) -> None:
         self.link = link
         self.process: Process | None = None
         self.is_silent = False  # if set, it sends and answers no packet until the next start
