@@ -2,14 +2,13 @@
 
 import copy
 import dataclasses
-import hashlib
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tallynet.audit import MismatchError, audit_round
-from tallynet.client import Client, ExpiredError, UnavailableError
+from tallynet.client import ExpiredError, UnavailableError
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.consensus.peer_set import PeerSet
@@ -29,8 +28,8 @@ from tests.cluster.support import (
     run_command,
     submit_votes,
 )
+from tests.recorded_peer import ROUND, RecordedPeer
 
-ROUND = 2
 PARTICIPANTS = [0, 1, 2]
 
 
@@ -66,51 +65,6 @@ def run_audit(finished_round, vote_directory):
         return run_command("audit", cluster.directory, *options, exit_code=exit_code)
 
     return run_with_acknowledgement
-
-
-class RecordedPeer:
-    """The answers of a real peer, as attributes that a test can alter."""
-
-    def __init__(self, client: Client):
-        self.api_url = client.api_url
-        self.status = client.get_status()
-        self.record = client.get_record(ROUND)
-        self.labels = client.get_labels(ROUND)
-        self.tally = client.get_tally(ROUND)
-        self.genesis = client.get_genesis()
-        self.decisions = [client.get_decision(h + 1) for h in range(self.record.height)]
-
-    def get_status(self):
-        return replace(self.status, height=len(self.decisions) + 1)
-
-    def get_record(self, round_number):
-        return self.record
-
-    def get_labels(self, round_number, timeout):
-        return self.labels
-
-    def get_tally(self, round_number, timeout, permission):
-        if self.tally is None:
-            raise ExpiredError(410, "expired", "the tally is not retained")
-        return self.tally
-
-    def get_genesis(self):
-        return self.genesis
-
-    def get_decision(self, height):
-        return self.decisions[height - 1]
-
-    def read_last_decision(self):
-        return Decision.decode_record(self.decisions[-1])
-
-    def alter_decision(self, **changes):
-        """Alter the last decision, and give the record its new hash."""
-        self.decisions[-1] = encode_value(replace(self.read_last_decision(), **changes))
-        decision_hash = hashlib.sha256(self.decisions[-1]).hexdigest()
-        self.record = replace(self.record, decision_hash=decision_hash, height=len(self.decisions))
-
-    def alter_outcome(self, **changes):
-        self.alter_decision(outcome=replace(self.read_last_decision().outcome, **changes))
 
 
 @pytest.fixture

@@ -24,7 +24,7 @@ from tests.cluster.support import (
     wait_until,
 )
 from tests.docs.support import REPOSITORY_ROOT, read_code_blocks
-from tests.test_client_authentication import TOKEN, create_valid_proof, run_server
+from tests.proof_server import TOKEN, create_valid_proof, run_server
 
 
 @contextlib.contextmanager

@@ -21,12 +21,11 @@ from tallynet.embedding import EmbeddedPeer
 from tallynet.protocol.genesis import Member
 from tallynet.protocol.records.signatures import sign_change
 from tallynet.runtime.keys import generate_peer_key
-from tests.cli.test_keys import (
+from tests.cli.key_orders import (
     add_key,
     sign_device,
     sign_order,
     submit_orders,
-    work_in_temporary_directory,  # noqa: F401
 )
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
@@ -37,8 +36,10 @@ from tests.cluster.support import (
     submit_votes,
     wait_until,
 )
+from tests.recorded_peer import ROUND, RecordedPeer
 from tests.runtime import support
-from tests.test_audit import ROUND, RecordedPeer
+
+pytestmark = pytest.mark.usefixtures("work_in_temporary_directory")
 
 
 def test_rotation_replaces_the_target_of_a_linked_key(create_stopped_cluster):

@@ -13,28 +13,14 @@ from tallynet.phone.platform import ServerError
 from tallynet.phone.registration import KeyRegistration
 from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.documents import read_document
+from tests.cli.networks import create_network
 from tests.cluster.support import (
-    CLASS_COUNT,
     HANG_TIMEOUT_SECONDS,
-    PROBE_COUNT,
     create_clients,
     run_command,
     submit_votes,
     wait_until,
 )
-
-
-def create_network(directory, ports, always_on_count, peer_count, *settings):
-    rows = [
-        f"127.0.0.1,{ports[index]},{ports[-1 - index]},{int(index >= always_on_count)}"
-        for index in range(peer_count)
-    ]
-    (path := directory / "roster.csv").write_text(
-        "\n".join(["host,port,api_port,intermittent", *rows])
-    )
-    sizes = ("--probes", PROBE_COUNT, "--classes", CLASS_COUNT)
-    options = ("--roster", path, "--allow-single-server", *sizes, *settings)
-    return run_command("cluster", "init", directory / "network", *options)
 
 
 @pytest.mark.parametrize(("always_on_count", "decision_quorum"), [(4, 3), (5, 4), (7, 5)])

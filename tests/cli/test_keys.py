@@ -15,6 +15,12 @@ from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.manifest import load_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.runtime.directory import load_peer_directory
+from tests.cli.key_orders import (
+    add_key,
+    sign_device,
+    sign_order,
+    submit_orders,
+)
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
     create_clients,
@@ -23,38 +29,9 @@ from tests.cluster.support import (
     wait_until,
 )
 
+pytestmark = pytest.mark.usefixtures("work_in_temporary_directory")
+
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "enroll_devices.sh"
-
-
-@pytest.fixture(autouse=True)
-def work_in_temporary_directory(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    yield
-    for path in tmp_path.glob("**/peer.json"):
-        stop_cluster(load_cluster(path.parent))
-
-
-def sign_order(action, cluster, *arguments, exit_code=0):
-    command = ("keys", action, cluster.directory, *arguments, "--output", "orders.json")
-    return run_command(*command, exit_code=exit_code)
-
-
-def submit_orders(cluster, exit_code=0):
-    directory = cluster.get_peer_directory(cluster.peers[0])
-    return run_command("keys", "submit", directory, "orders.json", exit_code=exit_code)
-
-
-def add_key(cluster, name="enroller", capacity=2):
-    """Return the id of the key."""
-    output = sign_order("add", cluster, name, "--capacity", capacity)
-    return output.partition("enrollment key ")[2].partition(",")[0]
-
-
-def sign_device(directory, name, *options, api_port=1, exit_code=0):
-    if not Path(name).exists():
-        run_command("membership", "request", name, "--outbound-only", "--api-port", api_port)
-    arguments = (directory, f"{name}/request.json", "--output", "certificates.json", *options)
-    return run_command("membership", "sign", *arguments, exit_code=exit_code)
 
 
 def test_example_enrolls_devices_that_outlast_their_key(create_running_cluster, free_ports):

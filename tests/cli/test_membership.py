@@ -12,6 +12,7 @@ from tallynet.cluster.enrollment import Certificates
 from tallynet.cluster.signing import sign_requests
 from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.documents import read_document, write_document
+from tests.cli.membership import create_request, run_operator_command
 from tests.cluster.support import (
     TALLYNET_COMMAND,
     create_clients,
@@ -21,18 +22,6 @@ from tests.cluster.support import (
     submit_votes,
     wait_until,
 )
-
-
-def create_request(directory, port, *options):
-    addresses = ("--host", "127.0.0.1", "--port", port, "--api-port", port + 1)
-    run_command("membership", "request", directory, *addresses, *options)
-    return directory / "request.json"
-
-
-def run_operator_command(name, cluster, *arguments, exit_code=0):
-    """Run `sign` or `revoke`, with output to the file of that name in the cluster directory."""
-    arguments = (cluster.directory, *arguments, "--output", cluster.directory / name)
-    return run_command("membership", name, *arguments, exit_code=exit_code)
 
 
 def read_indices(cluster):

@@ -23,7 +23,7 @@ from tallynet.protocol.services.membership import removal_batches
 from tallynet.runtime.api.bodies import EnrollmentKeyEntry, MemberEntry
 from tallynet.runtime.documents import read_document
 from tallynet.voter_protocol.statements import ServerList
-from tests.cli.test_membership import create_request, run_operator_command
+from tests.cli.membership import create_request, run_operator_command
 from tests.cluster.support import (
     CLASS_COUNT,
     HANG_TIMEOUT_SECONDS,

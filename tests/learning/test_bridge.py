@@ -10,23 +10,7 @@ from tallynet.learning.neural_model import NeuralModel, create_neural_bridge
 from tallynet.learning.next_word import Examples
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.histogram import count_votes
-
-
-class Matrix:
-    def __init__(self, rows, changes):
-        self.rows, self.changes = np.array(rows, np.float32), np.array(changes)
-
-    def describe_architecture(self):
-        return Architecture("matrix", *self.rows.shape, "")
-
-    def measure_row_changes(self):
-        return self.changes
-
-    def get_rows(self, indices):
-        return self.rows[indices]
-
-    def set_rows(self, indices, rows):
-        self.rows[indices] = rows
+from tests.learning.matrix_model import Matrix
 
 
 def create_bridge(learner, **options):

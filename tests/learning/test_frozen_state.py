@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from tallynet.learning import Bridge, Task
-from tests.learning.test_module_inputs import ROWS, adapter, create_learner, torch
+from tests.learning.torch_learners import ROWS, adapter, create_learner, torch
 
 
 def test_rows_keep_their_parameters_after_unfreezing():

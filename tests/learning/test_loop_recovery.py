@@ -15,8 +15,8 @@ from tallynet.learning import Task, TrainingLoop, round_client
 from tallynet.learning.bridge import Architecture, Bridge
 from tallynet.learning.training_loop import LearnerError
 from tallynet.tally.codec import VectorCodec
-from tests.learning.test_bridge import Matrix
-from tests.learning.test_training_loop import TASK, InMemoryPeer, RecordingLearner
+from tests.learning.in_memory_peer import TASK, InMemoryPeer, RecordingLearner
+from tests.learning.matrix_model import Matrix
 
 NOT_FINAL = api.NotFinalError(404, "not_final", "")
 

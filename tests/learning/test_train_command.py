@@ -12,8 +12,8 @@ from tallynet.cli.main import main
 from tallynet.client import Client
 from tallynet.learning.text_task import read_text_task
 from tests.formats.networks import ARCHIVE_NAME
+from tests.learning.in_memory_peer import InMemoryPeer
 from tests.learning.keyboard.support import create_task
-from tests.learning.test_training_loop import InMemoryPeer
 
 
 def run_training(*options):

@@ -15,7 +15,7 @@ from tallynet.dashboard.page import render_page
 from tallynet.embedding import EmbeddedPeer
 from tallynet.protocol.interface import CohortParticipation, Table
 from tallynet.runtime import pace
-from tests.cli.test_intermittent import create_network
+from tests.cli.networks import create_network
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
     generate_vote,
@@ -23,8 +23,8 @@ from tests.cluster.support import (
     submit_votes,
     wait_until,
 )
+from tests.operations.dashboard import run_dashboard
 from tests.operations.large_snapshot import COHORT_SIZE, NAMES, build_large_snapshot
-from tests.operations.test_visibility import run_dashboard
 
 SERVERS, PHONES = range(3), range(3, 8)  # a round needs 5 votes and 5 confirmations
 # In another process, because closing a database in the servers' process would release their locks.

@@ -2,8 +2,8 @@
 
 from tallynet.cluster.manifest import load_cluster
 from tallynet.embedding import EmbeddedPeer
-from tests.cli.test_intermittent import create_network
-from tests.cli.test_membership import create_request, run_operator_command
+from tests.cli.membership import create_request, run_operator_command
+from tests.cli.networks import create_network
 from tests.cluster.support import create_clients, run_command, submit_votes, wait_until
 
 

@@ -7,7 +7,7 @@ import pytest
 from tallynet.client import ApiError
 from tallynet.embedding import EmbeddedPeer
 from tallynet.protocol.interface import Key, Table
-from tests.cli.test_membership import create_request
+from tests.cli.membership import create_request
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
     PROBE_COUNT,
@@ -15,8 +15,8 @@ from tests.cluster.support import (
     run_command,
     wait_until,
 )
-from tests.operations.test_restores import Network
-from tests.runtime.test_storage_faults import damage_row
+from tests.operations.backups import Network
+from tests.runtime.storage_faults import damage_row
 
 
 @pytest.fixture

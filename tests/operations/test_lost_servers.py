@@ -17,7 +17,7 @@ from tests.cluster.support import (
     run_command,
     wait_until,
 )
-from tests.operations.test_restores import Network
+from tests.operations.backups import Network
 
 
 @pytest.fixture

@@ -9,7 +9,7 @@ from tallynet.errors import OperatorError
 from tallynet.learning import Task, TrainingLoop
 from tests.cluster.support import CLASS_COUNT, PROBE_COUNT, run_command, wait_until
 from tests.learning.support import get_settings
-from tests.operations.test_restores import Network, back_up_peers, restore_path
+from tests.operations.backups import Network, back_up_peers, restore_path
 
 PEERS = range(5)
 TASK = Task(np.arange(PROBE_COUNT), CLASS_COUNT, PROBE_COUNT)

@@ -7,9 +7,9 @@ import pytest
 from tallynet.cluster.ledger import read_ledger
 from tallynet.embedding import EmbeddedPeer
 from tallynet.runtime.limits import TransportLimits
-from tests.cli.test_membership import create_request
+from tests.cli.membership import create_request
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command, wait_until
-from tests.operations.test_restores import Network, back_up_peers, restore_path
+from tests.operations.backups import Network, back_up_peers, restore_path
 
 SERVERS = range(3)
 UNUSED_PORT = 5000  # of a device that never runs

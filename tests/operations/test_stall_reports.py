@@ -25,8 +25,8 @@ from tests.cluster.support import (
     submit_votes,
     wait_until,
 )
+from tests.operations.dashboard import run_dashboard
 from tests.operations.large_snapshot import COHORT_SIZE, NAMES, OPEN_ROUND, build_large_snapshot
-from tests.operations.test_visibility import run_dashboard
 
 
 def show_snapshot(page, snapshot):

@@ -11,7 +11,7 @@ from tallynet.cluster.decisions import iterate_decisions
 from tallynet.cluster.manifest import load_cluster
 from tallynet.embedding import EmbeddedPeer
 from tallynet.protocol.interface import Key, Table
-from tests.cli.test_intermittent import create_network
+from tests.cli.networks import create_network
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
     PROBE_COUNT,
@@ -21,7 +21,7 @@ from tests.cluster.support import (
     wait_until,
 )
 from tests.docs.support import REPOSITORY_ROOT, read_code_blocks
-from tests.runtime.test_storage_faults import damage_row
+from tests.runtime.storage_faults import damage_row
 
 SERVERS, PHONES = range(3), range(3, 8)  # a round needs 5 votes and 5 confirmations
 VOTE = [0] * PROBE_COUNT

@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import re
-import subprocess
 from dataclasses import replace
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -25,7 +24,6 @@ from tests.cluster.support import (
     CLASS_COUNT,
     HANG_TIMEOUT_SECONDS,
     PROBE_COUNT,
-    TALLYNET_COMMAND,
     compute_expected_labels,
     create_clients,
     reserve_ports,
@@ -33,23 +31,12 @@ from tests.cluster.support import (
     submit_votes,
     wait_until,
 )
+from tests.operations.dashboard import run_dashboard
 from tests.operations.large_snapshot import NOW, build_large_snapshot
 
 COHORTS = ["<img src=x onerror=alert(1)>", "日本語 & {{ 7 * 7 }}"]
 FIRST_LABELS = compute_expected_labels(1, [0, 1])
 LABELED_SHARE = np.mean(FIRST_LABELS >= 0)
-
-
-@contextlib.contextmanager
-def run_dashboard(cluster):
-    """Yield the URL. The process must then exit cleanly on SIGTERM."""
-    command = [*TALLYNET_COMMAND, "dashboard", cluster.get_peer_directory(cluster.peers[0])]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield process.stdout.readline().strip()
-        finally:
-            process.terminate()
-    assert process.returncode == 0
 
 
 def send_request(url, path=None, method="GET"):

@@ -3,46 +3,17 @@
 import pytest
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.chain.history import History
-from tallynet.protocol.environment.disk import Disk
-from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.batch import Batch, Release, Sum
-from tallynet.protocol.records.decision import Abort, Bootstrap, Checkpoint, Decision, Final
+from tallynet.protocol.records.decision import Abort, Checkpoint, Decision, Final
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.ledger_checks import check_ledger_changes
-from tallynet.simulation.scenario import build_genesis, build_member
-from tallynet.simulation.storage import Storage
+from tests.protocol.ledgers import build_batch, build_history, build_recovered, build_set
 
 CELL = PeerSet.from_indices([0])
 
 
-def build_set(*indices):
-    return PeerSet.from_indices(indices)
-
-
-def build_batch(height, *voters):
-    return Batch(height, build_set(*voters), {0: height})
-
-
-def build_recovered(height, voter):
-    return Batch(height, build_set(voter), {0: 1}, {voter: bytes(20)})
-
-
 def build_final(*voters):
     return Final(build_set(*voters), b"", b"", (0,))
-
-
-def build_history():
-    """Height 2 is released. Voter 0 is recovered from it, and voter 1 is in the batch of 3."""
-    history = History(build_genesis(Settings(), list(map(build_member, range(5)))), Disk(Storage()))
-    peers = history.epoch.registry.indices
-    for earlier in (
-        Bootstrap(),
-        Abort(""),
-        Checkpoint(build_batch(3, 1), (build_recovered(2, 0),)),
-    ):
-        history.append_decisions([Decision(*history.epoch.position, earlier, peers)])
-    return history
 
 
 def check_outcome(outcome, **fields):

@@ -6,7 +6,7 @@ from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.records.decision import Abort, AbortCause
 from tallynet.protocol.roles.proposer.loss_reports import Loss, LossKind
 from tallynet.protocol.roles.proposer.releases import plan_releases
-from tests.protocol.test_ledger_checks import build_batch, build_history, build_set
+from tests.protocol.ledgers import build_batch, build_history, build_set
 
 
 def test_tally_timeout_abandons_only_a_recovered_vote_that_an_executor_cannot_fetch():

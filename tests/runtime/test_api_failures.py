@@ -19,9 +19,9 @@ from tallynet.runtime.api.connection import MAX_HEADER_BYTES
 from tallynet.runtime.api.exchange import Response
 from tallynet.runtime.api.server import API_HOST, serve_http
 from tests.cluster.support import run_command, wait_until
+from tests.runtime.http_server import format_head, run_server
 from tests.runtime.processes import WAIT, format_request, generate_vote, run_round, start_peers
 from tests.runtime.support import list_log_reasons, run_async
-from tests.runtime.test_http_server import format_head, run_server
 
 HEADERS = [
     b"Content-Length: 0",

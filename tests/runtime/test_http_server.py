@@ -15,38 +15,13 @@ from tallynet.runtime.api.npz import NpzEncoder
 from tallynet.runtime.api.server import API_HOST, serve_http
 from tallynet.tally.histogram import count_votes
 from tallynet.tally.paged_tally import PagedTally
+from tests.runtime.http_server import (
+    BODY_BYTES,
+    format_head,
+    handle_request,
+    run_server,
+)
 from tests.runtime.support import run_async
-
-BODY_BYTES = 24 * 2**20  # above the kernel's socket buffers
-SHARED_BODY = bytes(BODY_BYTES)
-
-
-async def handle_request(request):
-    if request.path in ("/shared", "/private"):
-        return Response(SHARED_BODY if request.path == "/shared" else bytes(BODY_BYTES), "a/b")
-    state = request.connection_state
-    state["count"] = state.get("count", 0) + 1
-    body = await request.read_body() if request.method == "PUT" else b""
-    return Response(b"<%d %s>" % (state["count"], body), "text/plain")
-
-
-@contextlib.asynccontextmanager
-async def run_server(handle_request=handle_request):
-    """Yield a function that opens a connection and sends bytes."""
-    async with serve_http(handle_request, 0, "the test") as port:
-        with contextlib.ExitStack() as stack:
-
-            async def send_bytes(data):
-                reader, writer = await asyncio.open_connection(API_HOST, port)
-                stack.callback(writer.close)
-                writer.write(data)
-                return reader, writer
-
-            yield send_bytes
-
-
-def format_head(start=b"GET /", header=b"Connection: close"):
-    return b"%s HTTP/1.1\r\nHost: localhost\r\n%s\r\n\r\n" % (start, header)
 
 
 @pytest.mark.parametrize("excess_bytes", [0, 1, 36_000, 3_000_000])

@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import hashlib
 import itertools
 import os
 import random
@@ -19,8 +18,7 @@ from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.runtime.database import DATABASE_NAME, Owner
 from tallynet.runtime.state_directory import open_storage
 from tests.runtime.databases import OWNER, execute_statement, open_database, write_batch
-from tests.runtime.support import run_async
-from tests.runtime.test_storage_faults import (
+from tests.runtime.storage_faults import (
     COUNTER_NAME,
     NEVER_WIPED,
     ROWS,
@@ -28,11 +26,9 @@ from tests.runtime.test_storage_faults import (
     read_state,
     store_rows,
 )
+from tests.runtime.stored_peer import STORED_OWNER, STORED_PEER_PATH
+from tests.runtime.support import run_async
 
-STORED_PEER_PATH = Path(__file__).parents[1] / "formats/version_1/peer"
-STORED_OWNER = Owner(
-    hashlib.sha256((STORED_PEER_PATH / "genesis.msgpack").read_bytes()).digest(), 0
-)
 KEYS = [Key(Table.ACCEPTOR, number) for number in range(12)]
 SECRET = random.Random(0).randbytes(100)
 

@@ -1,6 +1,5 @@
 """A damaged database keeps its intact rows, and no peer vouches for state that it has lost."""
 
-import contextlib
 import errno
 import itertools
 import os
@@ -11,51 +10,24 @@ from pathlib import Path
 import pytest
 
 from tallynet.errors import OperatorError
-from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, build_initial_batch
+from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
 from tallynet.protocol.interface import Key, Table, WriteBatch
-from tallynet.protocol.records.serialization import decode_value
 from tallynet.runtime import state_directory, storage
 from tallynet.runtime.database import DATABASE_NAME, DatabaseDamagedError, StorageUnavailableError
-from tests.runtime.databases import OWNER, execute_statement, open_database, write_batch
+from tests.runtime.databases import open_database, write_batch
+from tests.runtime.storage_faults import (
+    COUNTER_NAME,
+    NEVER_WIPED,
+    ROWS,
+    WAL_NAME,
+    WIPED_WITHOUT_LIMIT,
+    damage_row,
+    read_state,
+    store_rows,
+)
 from tests.runtime.support import run_async
 
-WAL_NAME, COUNTER_NAME = f"{DATABASE_NAME}-wal", f"{DATABASE_NAME}-commits"
 FRAME_BYTES = 24 + 4_096
-NEVER_WIPED, WIPED_WITHOUT_LIMIT = 0, None
-ROWS = {
-    Key(table, number): random.Random(10 * table + number).randbytes(number * 900)
-    for table, numbers in {
-        Table.DECISION: range(1, 5),
-        Table.LABELS: range(1, 7),
-        Table.FRAGMENT: range(3, 6),
-        Table.ACCEPTOR: [5],
-    }.items()
-    for number in numbers
-}
-
-
-async def store_rows(state_path, is_killed=False):
-    """Commit each of `ROWS` separately. A killed process leaves its WAL."""
-    source_path = state_path.with_name("source")
-    with open_database(source_path) as source:
-        await write_batch(source, build_initial_batch())
-        for key, value in ROWS.items():
-            await write_batch(source, WriteBatch({key: value}, {}))
-        if is_killed:
-            shutil.copytree(source_path, state_path)
-    if not is_killed:
-        source_path.rename(state_path)
-
-
-def read_state(state_path, commit_count=0):
-    """Return the keys of `ROWS` that are lost, and the last height for which the peer is wiped."""
-    with contextlib.closing(
-        state_directory.open_storage(state_path, OWNER, commit_count)
-    ) as opened:
-        values = {key: opened.read_row(key) for key in ROWS}
-        marker = opened.read_row(WIPED_HEIGHT_KEY)
-    assert all(value in (None, ROWS[key]) for key, value in values.items())
-    return {key for key in ROWS if values[key] is None}, marker and decode_value(marker, int)
 
 
 def flip_bit(content, offset, bit=0):
@@ -68,11 +40,6 @@ def copy_with_file(state_path, name, content):
     shutil.copytree(state_path, copy_path)
     (copy_path / name).write_bytes(content)
     return copy_path
-
-
-def damage_row(state_path, key):
-    condition = f"kind = {key.table:d} AND number = {key.number}"
-    execute_statement(state_path, f"UPDATE entries SET checksum = checksum + 1 WHERE {condition}")
 
 
 @pytest.fixture

@@ -22,8 +22,8 @@ from tallynet.runtime.file_identity import FileIdentity, read_file_identity
 from tallynet.runtime.state_directory import open_storage
 from tests.formats.stamps import restamp_peers
 from tests.runtime.databases import ROWS, open_database, write_batch
+from tests.runtime.stored_peer import STORED_OWNER, STORED_PEER_PATH
 from tests.runtime.support import run_async
-from tests.runtime.test_mixed_files import STORED_OWNER, STORED_PEER_PATH
 
 PRIVATE_KEY = bytes(range(32))
 

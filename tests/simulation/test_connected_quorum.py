@@ -5,10 +5,9 @@ from random import Random
 
 import pytest
 
-from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
-from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
+from tests.simulation.mixed_fleets import cut_links, start_mixed_fleet
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -18,16 +17,6 @@ from tests.simulation.support import (
     start_network,
     submit_votes,
 )
-
-
-def start_mixed_fleet(server_count, peer_count, **settings):
-    members = [build_member(i, accepts_inbound=i < server_count) for i in range(peer_count)]
-    return start_network(members, FIXED_RATES, **settings)
-
-
-def cut_links(simulation, sources, destinations):
-    sides = map(PeerSet.from_indices, (sources, destinations))
-    simulation.network.cuts.append(Cut(*sides))
 
 
 def test_voter_that_reaches_too_few_holders_is_admitted():

@@ -1,7 +1,7 @@
 """A simulated peer keeps its contacts outside its storage, as a real one does."""
 
+from tests.simulation.mixed_fleets import start_mixed_fleet
 from tests.simulation.support import join_peers, run_round, start_peers
-from tests.simulation.test_connected_quorum import start_mixed_fleet
 
 
 def test_wiped_phone_reaches_the_servers_that_joined_after_the_genesis():

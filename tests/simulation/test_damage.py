@@ -3,26 +3,12 @@
 import pytest
 
 from tallynet.protocol.interface import Key, Table
+from tests.simulation.damage import destroy_rows, start_with_rounds
 from tests.simulation.support import (
     get_status,
     run_round,
-    start_network,
     start_peers,
 )
-
-
-def destroy_rows(simulation, peer, *keys):
-    node = simulation.nodes[peer]
-    node.stop_process()
-    node.storage.destroy_rows(keys)
-
-
-def start_with_rounds(peer_count, round_count):
-    simulation = start_network(peer_count)
-    for _ in range(round_count):
-        run_round(simulation, range(peer_count))
-    simulation.scheduler.advance_time(3)  # until the last decision is fsynced
-    return simulation
 
 
 def test_network_continues_although_no_peer_can_decode_the_last_labels():

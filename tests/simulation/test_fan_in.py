@@ -8,6 +8,7 @@ from tallynet.protocol.messages.dispersal import StoreFragments, Upload
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.simulation.margins import check_margins, wait_for_shares
+from tests.simulation.mixed_fleets import cut_links, start_mixed_fleet
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -16,7 +17,6 @@ from tests.simulation.support import (
     start_network,
     submit_votes,
 )
-from tests.simulation.test_connected_quorum import cut_links, start_mixed_fleet
 
 
 def record_messages(simulation, message_type):

@@ -4,6 +4,7 @@ import pytest
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.simulation.violation import ViolationError
+from tests.simulation.boot_records import start_with_boot_records
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     get_status,
@@ -12,15 +13,6 @@ from tests.simulation.support import (
     start_peers,
     submit_votes,
 )
-
-
-def start_with_boot_records(peer_count):
-    simulation = start_network(peer_count)
-    for node in simulation.nodes.values():
-        node.has_boot_record = True
-    run_round(simulation, range(peer_count))
-    simulation.scheduler.advance_time(3)  # until the decision is fsynced
-    return simulation
 
 
 def finish_round_without(simulation, stopped_peers):

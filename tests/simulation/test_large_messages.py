@@ -17,8 +17,8 @@ from tallynet.protocol.services.tallying import tally_pages
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tallynet.simulation.runner import run_seed
 from tallynet.simulation.scenario import build_member, generate_scenario
+from tests.simulation.seeds import SEEDS
 from tests.simulation.support import FIXED_RATES, TIMEOUT_SECONDS, run_round, start_network
-from tests.simulation.test_seeds import SEEDS
 
 PROBE_COUNT, CLASS_COUNT = 2_000, 32_000
 MAX_FRAME_BYTES = 40_000  # 10 votes

@@ -5,6 +5,12 @@ import pytest
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.simulation.margins import wait_for_shares
+from tests.simulation.lost_rounds import list_lost_rounds, poll_tally
+from tests.simulation.maintenance import (
+    replace_disk,
+    start_servers_and_phones,
+    wipe_without_repair,
+)
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -14,17 +20,8 @@ from tests.simulation.support import (
     start_network,
     start_peers,
 )
-from tests.simulation.test_maintenance import (
-    replace_disk,
-    start_servers_and_phones,
-    wipe_without_repair,
-)
 
 ROUND_COUNT = 18  # round 16 is stored whole, and the others as deltas
-
-
-def list_lost_rounds(simulation):
-    return simulation.nodes[0].process.peer.requests.list_lost_rounds()
 
 
 def destroy_first_labels(simulation, peers):
@@ -146,17 +143,6 @@ def poll_labels(simulation, peer, round_number, seconds):
         simulation.scheduler.advance_time(0.5)
         lost_rounds.update(requests.list_lost_rounds()[0])
     return lost_rounds
-
-
-def poll_tally(simulation, peer, seconds):
-    """Read round 1 for `seconds`. Return its tally, and whether `peer` has listed it as lost."""
-    process, tally, is_lost = simulation.nodes[peer].process, None, False
-    for _ in range(2 * seconds):
-        tally = process.call_peer(process.peer.requests.read_tally, 1, 0, 1)
-        process.request_flush()
-        simulation.scheduler.advance_time(0.5)
-        is_lost |= 1 in process.peer.requests.list_lost_rounds()[1]
-    return tally, is_lost
 
 
 def test_phone_reports_no_loss_of_labels_while_a_server_is_silent():

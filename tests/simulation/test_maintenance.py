@@ -12,6 +12,14 @@ from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.transport import LIMITS
+from tests.simulation.maintenance import (
+    read_all_tallies,
+    remove_peers,
+    replace_disk,
+    start_servers_and_phones,
+    wait_for_repair,
+    wipe_without_repair,
+)
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -27,43 +35,6 @@ from tests.simulation.support import (
     start_peers,
     submit_votes,
 )
-
-
-def start_servers_and_phones(server_count, phone_count, seed=0):
-    indices = range(server_count + phone_count)
-    members = [build_member(index, accepts_inbound=index < server_count) for index in indices]
-    return start_network(members, FIXED_RATES, seed)
-
-
-def wait_for_repair(simulation, peer):
-    def is_repaired():
-        return get_status(simulation, peer).first_missing_round is None
-
-    simulation.wait_until(is_repaired, TIMEOUT_SECONDS, f"the repair of peer {peer}")
-
-
-def replace_disk(simulation, peer, backup=None):
-    """Restore `backup` or wipe the disk, and wait until the status allows the next step."""
-    if backup is None:
-        simulation.wipe_peer(peer)
-    else:
-        simulation.nodes[peer].replace_storage(backup)
-    simulation.start_peers([peer])
-    wait_for_repair(simulation, peer)
-
-
-def remove_peers(simulation, peers, timeout=TIMEOUT_SECONDS):
-    simulation.request_removal(simulation.nodes[max(simulation.registered)].process, peers)
-    simulation.wait_until(
-        lambda: not set(peers).intersection(simulation.registered), timeout, "the removal"
-    )
-    simulation.stop_peers(peers)
-    simulation.wait_for_catch_up(list_running_peers(simulation), TIMEOUT_SECONDS)
-
-
-def read_all_tallies(simulation):
-    for round_number in range(1, simulation.last_final_round + 1):
-        read_tally(simulation, max(simulation.registered), round_number)
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -158,21 +129,6 @@ def test_status_names_a_round_of_a_new_disk_until_a_sum_replaces_its_votes(unrec
     wait_for_repair(simulation, 0)
     assert not simulation.chain.get_ledger(1).batches
     check_margins(simulation)
-
-
-def wipe_without_repair(simulation, peers):
-    """Wipe `peers` in turn, while none can copy the last final round."""
-    height = simulation.chain.epoch.height - 1
-
-    def lose_requests(_, __, frame):
-        frame[:] = [m for m in frame if getattr(m, "subject_height", None) != height]
-
-    simulation.hooks.on_send.insert(0, lose_requests)
-    for peer in peers:
-        simulation.wipe_peer(peer)
-        start_peers(simulation, [peer])
-        run_round(simulation, list_running_peers(simulation))  # it counts in quorums again
-    simulation.hooks.on_send.remove(lose_requests)
 
 
 @pytest.mark.parametrize("wiped_count", [4, 5])  # with 5, the closed set is lost too

@@ -7,6 +7,7 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.simulation.margins import check_margins, wait_for_shares
+from tests.simulation.maintenance import read_all_tallies, remove_peers, replace_disk
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -22,7 +23,6 @@ from tests.simulation.support import (
     submit_votes,
     synchronize_unix_clocks,
 )
-from tests.simulation.test_maintenance import read_all_tallies, remove_peers, replace_disk
 
 
 def run_rounds(simulation, count):

@@ -5,6 +5,8 @@ import pytest
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.simulation.margins import wait_for_shares
 from tallynet.simulation.scenario import build_member
+from tests.simulation.boot_records import start_with_boot_records
+from tests.simulation.maintenance import replace_disk
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
@@ -13,8 +15,6 @@ from tests.simulation.support import (
     run_round,
     start_peers,
 )
-from tests.simulation.test_incarnations import start_with_boot_records
-from tests.simulation.test_maintenance import replace_disk
 
 
 def join_server(simulation):

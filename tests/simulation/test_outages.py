@@ -7,6 +7,9 @@ from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
+from tests.simulation.maintenance import remove_peers, start_servers_and_phones
+from tests.simulation.outages import ABSENT_SERVERS, PHONES, SERVERS, VOTER, lose_disks
+from tests.simulation.removals import submit_removals, wait_for_removal, wait_for_state
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -22,11 +25,6 @@ from tests.simulation.support import (
     start_peers,
     submit_votes,
 )
-from tests.simulation.test_maintenance import remove_peers, start_servers_and_phones
-from tests.simulation.test_removals import submit_removals, wait_for_removal, wait_for_state
-
-SERVERS, PHONES = range(3), range(3, 12)
-ABSENT_SERVERS, VOTER = [1, 2], 11
 
 
 def start_outage(simulation, servers, is_cut=False):
@@ -36,12 +34,6 @@ def start_outage(simulation, servers, is_cut=False):
         return lambda: simulation.network.remove_cut(cut)
     simulation.stop_peers(servers)
     return lambda: start_peers(simulation, servers)
-
-
-def lose_disks(simulation, peers):
-    for peer in peers:
-        simulation.wipe_peer(peer)
-    start_peers(simulation, peers)
 
 
 @pytest.mark.parametrize("is_cut", [False, True])

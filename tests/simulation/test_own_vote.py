@@ -4,18 +4,19 @@ from tallynet.protocol.interface import Table, VoteState
 from tallynet.protocol.messages.dispersal import Admission
 from tallynet.protocol.messages.tallying import RestoreRequest
 from tallynet.simulation.margins import wait_for_shares
+from tests.simulation.repeated_votes import FIRST, SECOND, start_with_voter
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     abort_attempt,
     admit_votes,
     get_status,
+    poll_vote,
     read_tally,
     run_round,
     start_fleet,
     start_peers,
     wait_for_answer,
 )
-from tests.simulation.test_repeated_votes import FIRST, SECOND, poll_vote, start_with_voter
 
 
 def destroy_fragments(simulation, peers):

@@ -5,6 +5,9 @@ import pytest
 from tallynet.protocol.messages.dispersal import Receipts, StoreFragments
 from tallynet.protocol.records.cell_log import CellState
 from tallynet.simulation.margins import wait_for_shares
+from tests.simulation.maintenance import start_servers_and_phones
+from tests.simulation.missing_rounds import check_round_stays_missing, is_round_missing
+from tests.simulation.outages import PHONES, SERVERS, VOTER, lose_disks
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -16,9 +19,6 @@ from tests.simulation.support import (
     start_network,
     submit_votes,
 )
-from tests.simulation.test_maintenance import start_servers_and_phones
-from tests.simulation.test_outages import PHONES, SERVERS, VOTER, lose_disks
-from tests.simulation.test_unstored_votes import check_round_stays_missing, is_round_missing
 
 
 def start_idle_network(seed=0):

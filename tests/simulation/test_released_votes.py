@@ -15,6 +15,7 @@ from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
+from tests.simulation.repeated_votes import FIRST, SECOND, THIRD
 from tests.simulation.support import (
     PROMPT_CHANGES,
     TIMEOUT_SECONDS,
@@ -36,7 +37,6 @@ from tests.simulation.support import (
     submit_votes,
     wait_for_answer,
 )
-from tests.simulation.test_repeated_votes import FIRST, SECOND, THIRD
 
 
 def get_id(values):

@@ -4,7 +4,6 @@ import pytest
 
 from tallynet.consensus.messages import Accept
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.history import LabelsReply
@@ -15,6 +14,7 @@ from tallynet.protocol.services.membership.removal_policy import RemovalPlan, Re
 from tallynet.runtime.keys import generate_operator_key
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
+from tests.simulation.removals import submit_removals, wait_for_removal, wait_for_state
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -32,30 +32,6 @@ from tests.simulation.support import (
 
 OLD_SERVER, NEW_SERVERS = 0, [1, 2, 3]
 OLD_ROUND_COUNT = 6
-
-
-def submit_removals(simulation, submitter, peers, is_loss_confirmed=False):
-    flags = {"is_loss_confirmed": is_loss_confirmed, "allows_single_server": True}
-    removals = [Removal(peer, **flags) for peer in peers]
-    process = simulation.nodes[submitter].process
-    signed = list(map(simulation.sign_change, removals))
-    process.call_peer(process.peer.requests.submit_removals, signed)
-    process.request_flush()
-
-
-def wait_for_removal(simulation, peers):
-    def is_removed():
-        return not set(peers).intersection(simulation.registered)
-
-    simulation.wait_until(is_removed, TIMEOUT_SECONDS, f"the removal of {peers}")
-
-
-def wait_for_state(simulation, submitter, state):
-    def has_state():
-        return get_status(simulation, submitter).pending_removals.state == state
-
-    simulation.wait_until(has_state, TIMEOUT_SECONDS, f"the state {state}")
-    return get_status(simulation, submitter).pending_removals.reason
 
 
 def grow_single_server(lost_type, **settings):

@@ -9,8 +9,8 @@ from tallynet.protocol.messages.tallying import ClosedSetReply
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
+from tests.simulation.repeated_votes import FIRST, PEERS, SECOND, THIRD, start_with_voter
 from tests.simulation.support import (
-    PROBE_COUNT,
     TIMEOUT_SECONDS,
     abort_attempt,
     admit_votes,
@@ -23,17 +23,6 @@ from tests.simulation.support import (
     start_peers,
     wait_for_answer,
 )
-
-PEERS = range(8)
-FIRST, SECOND, THIRD = ([value] * PROBE_COUNT for value in range(3))
-
-
-def start_with_voter(**settings):
-    """Return a simulation, and a peer without a leading role that votes `FIRST` in round 1."""
-    simulation = start_network(len(PEERS), **settings)
-    voter = simulation.chain.epoch.layout.cells[0].holders[-1]
-    simulation.clients[voter].set_vector(1, FIRST)
-    return simulation, voter
 
 
 @pytest.mark.parametrize("fault", ["lost_admission", "wipe"])

@@ -7,6 +7,7 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.messages.reports import CellReport, CloseRequest
 from tallynet.simulation.scenario import build_member
+from tests.simulation.damage import destroy_rows
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -16,7 +17,6 @@ from tests.simulation.support import (
     start_network,
     start_peers,
 )
-from tests.simulation.test_damage import destroy_rows
 
 PHONE_COUNT = 12
 

@@ -16,18 +16,8 @@ from tallynet.simulation.scenario import (
 )
 from tests.simulation.patches import apply_patches
 from tests.simulation.seeded_bugs import SEEDED_BUGS
+from tests.simulation.seeds import SEEDS, is_affordable
 
-
-def is_affordable(seed, generate=generate_scenario):
-    """The cost of a seed grows with its peers and votes. `tallynet simulate` runs all of them."""
-    scenario = generate(seed)
-    peer_count, probe_count = len(scenario.genesis.members), scenario.genesis.settings.probe_count
-    if seed < 100:
-        return peer_count <= 20
-    return 3 <= peer_count <= 5 and probe_count <= 300 and not scenario.is_maintenance
-
-
-SEEDS = list(filter(is_affordable, range(300)))
 FIRST_SEEDS = range(200)
 # Append each seed that fails. A change to the protocol or to the generator changes a seed's run, so
 # each bug also has a directed test in this directory.

@@ -6,6 +6,9 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
+from tests.simulation.maintenance import start_servers_and_phones
+from tests.simulation.missing_rounds import check_round_stays_missing, is_round_missing
+from tests.simulation.removals import submit_removals, wait_for_removal
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -18,9 +21,6 @@ from tests.simulation.support import (
     start_peers,
     synchronize_unix_clocks,
 )
-from tests.simulation.test_maintenance import start_servers_and_phones
-from tests.simulation.test_removals import submit_removals, wait_for_removal
-from tests.simulation.test_unstored_votes import check_round_stays_missing, is_round_missing
 
 pytestmark = pytest.mark.usefixtures("unrecorded_sums")
 PEER_COUNT = 16

@@ -5,6 +5,7 @@ import pytest
 from tallynet.protocol.genesis import Settings
 from tallynet.simulation.runner import run_scenario
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
+from tests.simulation.maintenance import replace_disk
 from tests.simulation.support import (
     FIXED_RATES,
     admit_votes,
@@ -13,7 +14,6 @@ from tests.simulation.support import (
     run_round,
     start_network,
 )
-from tests.simulation.test_maintenance import replace_disk
 
 
 def list_cell_sizes(simulation, height):

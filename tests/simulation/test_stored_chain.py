@@ -7,6 +7,7 @@ from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.serialization import decode_value
+from tests.simulation.damage import destroy_rows, start_with_rounds
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     get_status,
@@ -14,7 +15,6 @@ from tests.simulation.support import (
     start_network,
     start_peers,
 )
-from tests.simulation.test_damage import destroy_rows, start_with_rounds
 
 
 def test_peer_loads_the_decisions_behind_a_gap_that_it_has_filled():

@@ -5,6 +5,7 @@ import pytest
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import build_member
+from tests.simulation.maintenance import start_servers_and_phones
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
@@ -14,7 +15,6 @@ from tests.simulation.support import (
     start_peers,
     synchronize_unix_clocks,
 )
-from tests.simulation.test_maintenance import start_servers_and_phones
 
 PEER_COUNT = 12
 

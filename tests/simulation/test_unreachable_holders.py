@@ -5,6 +5,7 @@ import pytest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
+from tests.simulation.mixed_fleets import cut_links, start_mixed_fleet
 from tests.simulation.support import (
     FIXED_RATES,
     list_abort_reasons,
@@ -12,7 +13,6 @@ from tests.simulation.support import (
     start_network,
     submit_votes,
 )
-from tests.simulation.test_connected_quorum import cut_links, start_mixed_fleet
 
 SERVER_COUNT, PEER_COUNT, QUORUM = 10, 20, 12
 

@@ -7,6 +7,10 @@ from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.margins import wait_for_shares
 from tallynet.simulation.scenario import build_member
+from tests.simulation.maintenance import start_servers_and_phones
+from tests.simulation.missing_rounds import check_round_stays_missing, is_round_missing
+from tests.simulation.outages import ABSENT_SERVERS, PHONES, SERVERS, VOTER, lose_disks
+from tests.simulation.removals import submit_removals, wait_for_removal
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -18,9 +22,6 @@ from tests.simulation.support import (
     start_network,
     start_peers,
 )
-from tests.simulation.test_maintenance import start_servers_and_phones
-from tests.simulation.test_outages import ABSENT_SERVERS, PHONES, SERVERS, VOTER, lose_disks
-from tests.simulation.test_removals import submit_removals, wait_for_removal
 
 
 def start_fold(seed=0, is_recovered=False):
@@ -42,18 +43,6 @@ def start_fold(seed=0, is_recovered=False):
     )
     simulation.network.lost_types.clear()
     return simulation
-
-
-def is_round_missing(simulation, peers):
-    return any(get_status(simulation, peer).first_missing_round == 1 for peer in peers)
-
-
-def check_round_stays_missing(simulation, peers, seconds, summed_voter=None):
-    """With `summed_voter`, a recorded sum that has its vote may end the wait."""
-    for _ in range(2 * seconds):
-        simulation.scheduler.advance_time(0.5)
-        if summed_voter is None or summed_voter not in simulation.chain.epoch.ledger.summed_voters:
-            assert is_round_missing(simulation, peers)
 
 
 @pytest.mark.parametrize("is_recovered", [False, True])

@@ -5,6 +5,8 @@ import pytest
 from tallynet.protocol.interface import VoteState
 from tallynet.simulation.margins import wait_for_shares
 from tallynet.simulation.scenario import build_member
+from tests.simulation.maintenance import remove_peers, replace_disk
+from tests.simulation.repeated_votes import FIRST, SECOND
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -12,9 +14,8 @@ from tests.simulation.support import (
     run_round,
     start_network,
     start_peers,
+    wait_for_answer,
 )
-from tests.simulation.test_maintenance import remove_peers, replace_disk
-from tests.simulation.test_repeated_votes import FIRST, SECOND, wait_for_answer
 
 PHONE = 1
 

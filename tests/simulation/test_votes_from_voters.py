@@ -14,6 +14,7 @@ from tallynet.protocol.services.tallying import vote_store
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.margins import wait_for_shares
 from tallynet.simulation.scenario import build_member
+from tests.simulation.lost_rounds import list_lost_rounds, poll_tally
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -28,7 +29,6 @@ from tests.simulation.support import (
     start_network,
     start_peers,
 )
-from tests.simulation.test_lost_rounds import list_lost_rounds, poll_tally
 
 
 def start_with_phone_votes(server_count, phone_count, **settings):
