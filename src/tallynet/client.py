@@ -28,6 +28,7 @@ from tallynet.runtime.api.bodies import (
     MembershipRequest,
     RecoveryRequest,
     RecoveryResult,
+    RoundSettings,
 )
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
 from tallynet.runtime.api.deadline_socket import DeadlineSocket
@@ -273,7 +274,7 @@ class Client:
         )
 
     def get_genesis(self) -> Genesis:
-        """Return the network's settings and first members. Its digest identifies the network."""
+        """Return the network's first settings and members. Its digest identifies the network."""
         return self._fetch_result("/v1/genesis", Genesis.decode_record)
 
     def get_decision(self, height: int, include_unconfirmed: bool = False) -> bytes:
@@ -304,6 +305,11 @@ class Client:
         body = msgspec.json.encode(request)
         _, content = self._send_request("POST", "/v1/recovery", {"timeout": timeout}, body)
         return self._parse_response(content, msgspec.json.Decoder(RecoveryResult).decode).height
+
+    def get_settings(self, round_number: int | None = None) -> RoundSettings:
+        """Return the settings of a round, by default the open one, and the orders on them."""
+        decode = msgspec.json.Decoder(RoundSettings).decode
+        return self._fetch_result("/v1/settings", decode, round=round_number)
 
     def get_members(self) -> MemberList:
         """Return the registered peers, each with the last round that counts its vote."""

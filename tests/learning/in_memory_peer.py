@@ -41,6 +41,9 @@ class InMemoryPeer:
             raise self.errors["submit_vote"].pop(0)
         return api.Acknowledgement(round_number, 1, 0, "")
 
+    def get_count_exponents(self, round_number, timeout):
+        raise api.NoCountsError(404, "no_counts", "minimum_label_votes is 1")
+
     def get_labels(self, round_number, timeout):
         if self.errors["get_labels"]:
             raise self.errors["get_labels"].pop(0)

@@ -10,6 +10,7 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Removal, Settings
 from tallynet.protocol.interface import VoteState
 from tallynet.protocol.records.decision import Abort, Checkpoint
+from tallynet.protocol.records.settings_history import build_settings_order
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation.network import Cut
@@ -228,3 +229,14 @@ def synchronize_unix_clocks(simulation, monkeypatch):
 def allow_undersized_cells(monkeypatch):
     """Propose the placements of formats 1 to 3, which a stored network can have at any height."""
     monkeypatch.setattr("tallynet.protocol.roles.proposer.rebalance.PLACEMENT_VERSION", 0)
+
+
+def record_order(simulation, **changes):
+    """Submit a settings order through peer 0, and return its sequence once peer 0 has it."""
+    process, sequence = simulation.nodes[0].process, simulation.chain.keyring.sequence + 1
+    order = simulation.sign_change(build_settings_order(changes, sequence))
+    process.add_event("order", process.peer.requests.submit_key_orders, [order])
+    simulation.wait_until(
+        lambda: process.peer.keyring.sequence == sequence, TIMEOUT_SECONDS, "the order"
+    )
+    return sequence

@@ -19,6 +19,7 @@ from tallynet.cli.options import (
     single_server_option,
 )
 from tallynet.cli.recover import recover_without_quorum
+from tallynet.cli.settings import add_setting_options
 from tallynet.cluster import roster
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.export import export_cluster
@@ -100,49 +101,7 @@ cluster.add_command(recover_without_quorum)
     callback=lambda _context, _option, is_set: is_set or msgspec.UNSET,
     help="The first four averaged probes carry the voters' accuracy, which the status shows.",
 )
-@click.option(
-    "--straggler-timeout",
-    "straggler_timeout_seconds",
-    default=DEFAULTS.straggler_timeout_seconds,
-    help="Seconds for which a round with a quorum waits for reachable peers that have not voted.",
-)
-@click.option(
-    "--quorum-percent",
-    default=DEFAULTS.quorum_percent,
-    help="Share of the registered peers that a final round needs; at least 60.",
-)
-@click.option(
-    "--target-participation-percent",
-    default=DEFAULTS.target_participation_percent,
-    help="Share of the registered peers for whose votes a round with a quorum stays open.",
-)
-@click.option(
-    "--target-timeout",
-    "target_timeout_seconds",
-    default=DEFAULTS.target_timeout_seconds,
-    help="Seconds after the quorum at which a round stops waiting for the target.",
-)
-@click.option(
-    "--expire-after-rounds",
-    default=DEFAULTS.expire_after_rounds,
-    help="Final rounds after which an absent phone stops counting, until it returns. 0: never.",
-)
-@click.option(
-    "--cohort-minimum-percent",
-    default=DEFAULTS.cohort_minimum_percent,
-    help="Share of each cohort that a final round needs.",
-)
-@click.option(
-    "--retained-rounds",
-    "retained_round_count",
-    default=DEFAULTS.retained_round_count,
-    help="Number of final rounds whose tallies stay readable.",
-)
-@click.option(
-    "--minimum-label-votes",
-    default=DEFAULTS.minimum_label_votes,
-    help="Votes that a class needs to become a label. Above 1, tallies need your permission.",
-)
+@add_setting_options(DEFAULTS)
 @click.option("--task-digest", default="", help="Text that identifies the probes and the classes.")
 @click.option(
     "--holders-per-cell",

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import click
 
-from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE, PORT, SECONDS
-from tallynet.cli.signing import check_output_path
+from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE, PORT
+from tallynet.cli.signing import check_output_path, decision_timeout_option
 from tallynet.client import Client
 from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority, read_tls_root
 from tallynet.cluster.gateways import (
@@ -100,7 +100,7 @@ def certify_gateway(directory: Path, request_path: Path, output: Path) -> None:
     type=click.IntRange(1, INDEX.maximum),
     help="Have phones discard their results from this round on. A recovery sets it by itself.",
 )
-@click.option("--timeout", type=SECONDS, default=120.0, help="Longest wait for the decision.")
+@decision_timeout_option
 def publish_list(
     directory: Path,
     peer_directory: Path,

@@ -10,18 +10,22 @@ from tallynet.cli.options import (
     EXISTING_FILE,
     OUTPUT_DIRECTORY,
     OUTPUT_FILE,
-    SECONDS,
 )
-from tallynet.cli.signing import check_output_path, peer_option, wait_for_status
+from tallynet.cli.signing import (
+    check_output_path,
+    decision_timeout_option,
+    peer_option,
+)
 from tallynet.client import ApiError, Client
 from tallynet.cluster import key_orders
 from tallynet.cluster.key_orders import format_key_id
 from tallynet.cluster.ledger import LEDGER_NAME, read_ledger
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME
+from tallynet.cluster.settings_orders import format_changes
 from tallynet.cluster.signer import open_signer
 from tallynet.errors import OperatorError
 from tallynet.protocol.records.key_order import KeyOrder
-from tallynet.runtime.api.diagnosis import append_fault
+from tallynet.protocol.records.settings_history import decode_changes
 from tallynet.runtime.documents import read_document, write_document
 
 directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)
@@ -98,25 +102,17 @@ def list_orders(directory: Path, output: Path | None, client: Client | None) -> 
 @keys.command("submit")
 @click.argument("peer_directory", type=EXISTING_DIRECTORY)
 @click.argument("orders_path", metavar="ORDERS", type=EXISTING_FILE)
-@click.option("--timeout", type=SECONDS, default=120.0, help="Longest wait for the decision.")
+@decision_timeout_option
 def submit_orders(peer_directory: Path, orders_path: Path, timeout: float) -> None:
     """Submit signed ORDERS through the running peer of PEER_DIRECTORY, and wait for a decision."""
     if not (orders := read_document(orders_path, tuple[KeyOrder, ...])):
         raise OperatorError(f"{orders_path} has no key order")
-    client, sequence = Client.from_peer_directory(peer_directory), orders[-1].sequence
-    client.submit_key_orders(orders)
-    status = wait_for_status(client, lambda status: status.key_sequence >= sequence, timeout)
-    if status.key_sequence < sequence:
-        message = (
-            f"no decision has applied the orders after {timeout:g} s; "
-            "the peer repeats them until it stops"
-        )
-        raise OperatorError(append_fault(message, status))
-    client.submit_key_orders(orders)  # fails if another order has overtaken these
+    client = Client.from_peer_directory(peer_directory)
+    key_orders.submit_orders(client, orders, timeout)
     click.echo(f"The network has applied {_describe_order(orders[-1])}.")
     for order in orders[:-1]:
         try:
-            client.submit_key_orders([order])  # it has no effect any more
+            key_orders.send_orders(client, [order])  # it has no effect any more
         except ApiError as error:
             if error.code != "invalid_signature":
                 raise
@@ -159,5 +155,6 @@ def _describe_order(order: KeyOrder) -> str:
         "enroll": f"enrollment key {key_id}, for peers {order.first_index} to {last_index}",
         "revoke": f"revocation of enrollment key {key_id}",
         "publish": f"server list {key_id}",
+        "configure": f"settings {format_changes(decode_changes(order))}",
     }
     return f"order {order.sequence}: {descriptions[order.action]}"

@@ -21,6 +21,7 @@ SUBCOMMANDS = {
     "membership": "tallynet.cli.membership:membership",
     "peer": "tallynet.cli.peer:peer",
     "round": "tallynet.cli.round:round_group",
+    "settings": "tallynet.cli.settings:settings",
     "simulate": "tallynet.cli.simulate:run_simulations",
     "simulate-fleet": "tallynet.cli.simulate_fleet:simulate_fleet_command",
     "visit": "tallynet.cli.visit:visit_gateways",

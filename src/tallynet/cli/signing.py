@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from tallynet.cli.options import EXISTING_DIRECTORY
+from tallynet.cli.options import EXISTING_DIRECTORY, SECONDS
 from tallynet.client import Client
 from tallynet.cluster.gateway_authority import AUTHORITY_CERTIFICATE_NAME, AUTHORITY_KEY_NAME
 from tallynet.cluster.ledger import LEDGER_NAME, NEXT_INDEX_NAME
@@ -17,6 +17,10 @@ from tallynet.runtime.api.bodies import PeerStatus
 from tallynet.runtime.directory import GENESIS_NAME
 
 POLL_SECONDS = 0.1
+
+decision_timeout_option = click.option(
+    "--timeout", type=SECONDS, default=120.0, help="Longest wait for the decision."
+)
 
 peer_option = click.option(
     "--peer",

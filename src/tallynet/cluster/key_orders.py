@@ -1,11 +1,12 @@
-"""The operator's changes to the signing keys. Each returns the orders to submit to the network."""
+"""The operator's orders: how each is signed and submitted, and those on the signing keys."""
 
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from tallynet.client import Client
+from tallynet.client import ApiError, Client
 from tallynet.cluster.ledger import write_ledger
 from tallynet.cluster.signer import (
     ENROLLMENT_KEY_NAME,
@@ -15,9 +16,12 @@ from tallynet.cluster.signer import (
 )
 from tallynet.errors import OperatorError
 from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, MAX_ROTATION_COUNT, KeyOrder
+from tallynet.runtime.api.diagnosis import append_fault
 from tallynet.runtime.directory import GENESIS_NAME
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file, stage_directory, write_new_file
 from tallynet.runtime.keys import generate_operator_key
+
+_POLL_SECONDS = 0.1
 
 
 def format_key_id(public_key: bytes) -> str:
@@ -76,3 +80,27 @@ def append_order(signer: Signer, order: KeyOrder) -> list[KeyOrder]:
         signed := signer.sign_change(replace(order, sequence=sequence))
     )
     return [*signer.keyring.orders, signed]
+
+
+def submit_orders(client: Client, orders: Sequence[KeyOrder], timeout_seconds: float) -> None:
+    """Return once a decision has recorded the last of `orders`."""
+    deadline = time.monotonic() + timeout_seconds
+    send_orders(client, orders)
+    while (status := client.get_status()).key_sequence < orders[-1].sequence:
+        if time.monotonic() >= deadline:
+            message = (
+                f"no decision has applied the orders after {timeout_seconds:g} s; "
+                "the peer repeats them until it stops"
+            )
+            raise OperatorError(append_fault(message, status))
+        time.sleep(_POLL_SECONDS)
+    send_orders(client, orders)  # fails if another order has overtaken these
+
+
+def send_orders(client: Client, orders: Sequence[KeyOrder]) -> None:
+    """A repeated call succeeds."""
+    try:
+        client.submit_key_orders(orders)
+    except ApiError as error:
+        if error.code != "replayed_order":
+            raise

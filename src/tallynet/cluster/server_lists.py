@@ -1,7 +1,6 @@
 """The operator's changes to the server list of a running network."""
 
 import hashlib
-import time
 from collections.abc import Collection, Sequence
 from functools import reduce
 from pathlib import Path
@@ -10,24 +9,21 @@ from tallynet.client import Client
 from tallynet.cluster.decisions import iterate_decisions
 from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority
 from tallynet.cluster.gateways import GatewayRequest
-from tallynet.cluster.key_orders import append_order
+from tallynet.cluster.key_orders import append_order, submit_orders
 from tallynet.cluster.ledger import read_ledger
 from tallynet.cluster.signer import Signer, open_signer
 from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
-from tallynet.protocol.genesis import Genesis
+from tallynet.protocol.genesis import Genesis, Settings
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.server_lists import PublishedList
-from tallynet.runtime.api.diagnosis import append_fault
 from tallynet.runtime.directory import SERVER_LIST_NAME, read_genesis
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import MAX_SERVER_COUNT, Server, ServerList
-
-_POLL_SECONDS = 0.1
 
 
 def read_network_keyring(genesis: Genesis, client: Client) -> Keyring:
@@ -44,10 +40,12 @@ def sign_server_list(
     removed: Collection[int] = (),
     tls_root: bytes | None = None,
     first_replaced_round: int = 0,
+    next_settings: Settings | None = None,
 ) -> list[KeyOrder]:
     """Return the key orders to submit; the last has the new list. Removed peers leave the list.
 
-    `tls_root` is empty for the platform's authorities, and None to keep the present one.
+    `tls_root` is empty for the platform's authorities, and None to keep the present one. The list
+    holds under the present settings, under those of pending orders, and under `next_settings`.
     """
     with open_signer(directory, client) as signer:
         lists = signer.keyring.server_lists
@@ -68,16 +66,17 @@ def sign_server_list(
             rounds.append(client.get_status().last_final_round + 1)
         if tls_root is None:
             tls_root = previous.tls_root if previous else authority.tls_root
+        settings = [*network.settings.iterate_planned_settings(), *filter(None, [next_settings])]
         try:
             content = ServerList(
                 signer.keyring.network_id,
                 len(lists) + 1,
                 authority.list_key.public_key,
                 min(filter(None, rounds), default=0),
-                count_decision_quorum(len(servers), signer.genesis.settings.quorum_percent),
+                count_decision_quorum(len(servers), min(item.quorum_percent for item in settings)),
                 servers,
                 tls_root,
-                signer.genesis.settings.minimum_label_votes,
+                min(item.minimum_label_votes for item in settings),
             )
         except FormatError as error:
             raise OperatorError(f"the server list would be invalid: {error}") from error
@@ -92,17 +91,16 @@ def submit_server_list(
     directory: Path, client: Client, orders: list[KeyOrder], timeout_seconds: float
 ) -> PublishedList:
     """Wait for the decision on the result of `sign_server_list`, then write the list's file."""
-    client.submit_key_orders(orders)
-    deadline = time.monotonic() + timeout_seconds
-    while (status := client.get_status()).key_sequence < orders[-1].sequence:
-        if time.monotonic() >= deadline:
-            message = f"no decision has applied the server list after {timeout_seconds:g} s"
-            raise OperatorError(append_fault(f"{message}; the peer keeps trying", status))
-        time.sleep(_POLL_SECONDS)
+    submit_orders(client, orders, timeout_seconds)
+    return save_server_list(directory, client, orders[-1])
+
+
+def save_server_list(directory: Path, client: Client, order: KeyOrder) -> PublishedList:
+    """A decision has recorded `order`."""
     lists = read_network_keyring(read_genesis(directory), client).server_lists
-    if not lists or lists[-1].signed.encode_record() != orders[-1].server_list:
+    if not lists or lists[-1].signed.encode_record() != order.server_list:
         raise OperatorError("an order of another ledger has overtaken the list; publish it again")
-    replace_file(directory / SERVER_LIST_NAME, orders[-1].server_list, PUBLIC_FILE_MODE)
+    replace_file(directory / SERVER_LIST_NAME, order.server_list, PUBLIC_FILE_MODE)
     return lists[-1]
 
 

@@ -71,7 +71,7 @@ class RoundClient:
                 submit_vote(timeout)
             labels = self._client.get_labels(round_number, timeout)
             exponents = labels.clip(max=0).astype(np.int8)
-            if self.first_status.minimum_label_votes > 1:
+            with contextlib.suppress(api.NoCountsError):  # it depends on the round's settings
                 exponents = self._client.get_count_exponents(round_number, timeout)
             return RoundLabels(round_number, labels, exponents)
 

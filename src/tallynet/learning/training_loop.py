@@ -170,7 +170,11 @@ class TrainingLoop:
         return labels, merged_row_count
 
     def _get_last_final_round(self) -> int:
-        return self._rounds.get_ready_status(self.completed_round + 1).last_final_round
+        status = self._rounds.get_ready_status(self.completed_round + 1)
+        if status.minimum_label_votes != self._status.minimum_label_votes:
+            check_task(self._task, status)  # an order has changed it
+            self._status = status
+        return status.last_final_round
 
     def _create_vote(self, round_number: int) -> _Vote:
         if self._vote is None or self._vote.round != round_number:

@@ -18,6 +18,7 @@ from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.order_checks import check_submitted_orders
 from tallynet.protocol.chain.round_records import (
     RoundSpan,
     build_current_record,
@@ -48,6 +49,7 @@ from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.progress import Progress
+from tallynet.protocol.records.settings_history import OrderRefusedError
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
@@ -212,6 +214,10 @@ class ClientRequests:
         averaged_labels = labels.vector[settings.first_averaged_probe :]
         return decode_accuracy(round_number, averaged_labels, settings.class_count)
 
+    @property
+    def first_retained_round(self) -> int:
+        return self._history.first_retained_round
+
     def is_retained(self, round_number: int) -> bool:
         return round_number >= self._history.first_retained_round
 
@@ -249,6 +255,14 @@ class ClientRequests:
     def cancel_removals(self, now: float) -> CancelledRemovals:
         self._clock.advance_time(now)
         return self._membership.cancel_removals()
+
+    def find_order_refusal(self, orders: Iterable[KeyOrder]) -> str:
+        """Return why the last of the new, signed `orders` cannot change the settings, or ""."""
+        try:
+            check_submitted_orders(self._history, orders)
+        except OrderRefusedError as error:
+            return str(error)
+        return ""
 
     def submit_key_orders(self, orders: Iterable[KeyOrder], now: float) -> None:
         self._clock.advance_time(now)

@@ -95,7 +95,7 @@ class FaultBounds:
     def _can_announce(self, peers: PeerSet, height: int) -> bool:
         """A chosen decision that removes acceptors also needs a quorum of the others."""
         chain, ledger = self._chain, self._simulation.ledger.heights[height]
-        percent = self._simulation.scenario.genesis.settings.quorum_percent
+        percent = chain.get_epoch(height).settings.quorum_percent
         for decision_hash, acceptors in ledger.decision_acceptors.items():
             remaining = chain.get_acceptors(height) - ledger.removed_peers[decision_hash]
             is_chosen = len(acceptors) >= chain.compute_decision_quorum(height)

@@ -8,11 +8,13 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.keepers import Shares
 from tallynet.protocol.records.decision import Abort, Bootstrap, Checkpoint, Decision, Final
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.ledger import Ledger
 from tallynet.simulation.node import Environment, Process
+from tallynet.simulation.settings_checker import SettingsChecker
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
 
@@ -38,7 +40,7 @@ class Chain:
         self.decisions: list[Decision] = []
         self.finals: dict[int, Decision] = {}  # by round
         self.reached_heights: defaultdict[int, int] = defaultdict(int)  # by peer, over all starts
-        self._settings = environment.scenario.genesis.settings
+        self.settings = SettingsChecker(environment.scenario.genesis.settings)
         self._hooks = environment.hooks
         self._history = History(environment.scenario.genesis, Disk(Storage()))
         self._epochs = [self._history.epoch]
@@ -59,7 +61,7 @@ class Chain:
     @property
     def last_expired_round(self) -> int:
         """The highest round whose tally a peer may have deleted; below 1 if there is none."""
-        return len(self.finals) - self._settings.retained_round_count
+        return self.settings.last_expired_round
 
     def get_ledger(self, round_number: int) -> Ledger:
         return self._history.get_ledger(round_number)
@@ -86,7 +88,7 @@ class Chain:
 
     def compute_decision_quorum(self, height: int) -> int:
         return compute_acceptor_quorum(
-            len(self.get_acceptors(height)), self._settings.quorum_percent
+            len(self.get_acceptors(height)), self.get_epoch(height).settings.quorum_percent
         )
 
     def is_decision_quorum(self, peers: PeerSet, height: int) -> bool:
@@ -94,8 +96,11 @@ class Chain:
 
     def is_sufficient(self, participants: PeerSet, height: int) -> bool:
         """Return whether `participants` are enough of all registered peers, and of each cohort."""
-        registry, percent = self.get_epoch(height).registry, self._settings.cohort_minimum_percent
-        quorum = compute_minimum(len(registry.members), self._settings.quorum_percent)
+        return self._is_sufficient(participants, height, self.get_epoch(height).settings)
+
+    def _is_sufficient(self, participants: PeerSet, height: int, settings: Settings) -> bool:
+        registry, percent = self.get_epoch(height).registry, settings.cohort_minimum_percent
+        quorum = compute_minimum(len(registry.members), settings.quorum_percent)
         return len(participants & registry.indices) >= quorum and all(
             len(participants & cohort) >= compute_minimum(len(cohort), percent)
             for cohort in registry.cohorts.values()
@@ -112,6 +117,8 @@ class Chain:
             height += 1
         if (decision := process.peer.postponed_decision) is not None:
             self._observe_decision(process, height, decision.encoded)
+        if height != self._process_heights.get(process):
+            self.settings.check_process(process)
         self._process_heights[process] = height
         self.reached_heights[process.index] = max(self.reached_heights[process.index], height)
         return height
@@ -128,9 +135,13 @@ class Chain:
         decision = Decision.decode_record(encoded)
         self._hooks.add_note(f"decided: {decision}")
         self._check_position(decision)
+        self.settings.add_decision(decision)
         if isinstance(decision.outcome, Final):
-            if not self.is_sufficient(decision.outcome.participants, decision.height):
-                raise ViolationError("quorum", f"too few participants in {decision}")
+            for settings in self.settings.by_round[-2:]:  # also those that it applies
+                if not self._is_sufficient(
+                    decision.outcome.participants, decision.height, settings
+                ):
+                    raise ViolationError("quorum", f"too few participants in {decision}")
             self.finals[decision.round_number] = decision
         if decision.expired_phones:
             self._check_expiry(decision)

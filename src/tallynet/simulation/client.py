@@ -187,7 +187,7 @@ class Client:
         if not peer.requests.is_retained(round_number):
             return True
         permission = None
-        if self._settings.minimum_label_votes > 1:
+        if self._chain.keyring.get_settings(round_number).minimum_label_votes > 1:
             genesis_digest = self.node.environment.scenario.genesis.compute_digest()
             permission = TallyPermission(round_number, reader)
             permission = sign_change(permission, OPERATOR_PRIVATE_KEY, genesis_digest)

@@ -6,7 +6,6 @@ to rewrite a row without its corrupt fragments.
 
 from collections import defaultdict
 
-from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.records.batch import Sum
@@ -33,13 +32,11 @@ _MAX_KEEPER_COUNT = 32
 class DeletionChecker:
     def __init__(
         self,
-        settings: Settings,
         hooks: Hooks,
         chain: Chain,
         ledgers: LedgerChecker,
         promises: PromiseChecker,
     ) -> None:
-        self._settings = settings
         self._chain = chain
         self._ledgers = ledgers
         self._promises = promises
@@ -62,12 +59,13 @@ class DeletionChecker:
         """The decision that records `stored` lets every peer delete `votes`."""
         if stored.round_number <= self._chain.last_expired_round:
             return
+        settings = self._chain.settings.by_round[stored.round_number]
         self._blob_hashes[stored] = set()
         manifest = decode_value(self._read_blob(stored, stored.manifest_hash), Manifest)
         tallies = []
         for part in manifest.parts:
             blobs = [self._read_blob(stored, blob_hash) for blob_hash in part.blob_hashes]
-            tallies.append(decode_part(part, blobs, manifest.voter_count, self._settings))
+            tallies.append(decode_part(part, blobs, manifest.voter_count, settings))
         self._promises.check_sum(stored.round_number, votes, tallies)
 
     def _read_blob(self, stored: Sum, blob_hash: bytes) -> bytes:

@@ -34,8 +34,7 @@ def wait_for_shares(simulation: Simulation, timeout: float) -> None:
 
 
 def list_retained_rounds(simulation: Simulation) -> range:
-    retained_count = simulation.scenario.genesis.settings.retained_round_count
-    return range(1, simulation.last_final_round + 1)[-retained_count:]
+    return range(simulation.chain.last_expired_round + 1, simulation.last_final_round + 1)
 
 
 def read_fragment_indices(

@@ -8,6 +8,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.budgets import check_quiet_round, enforce_budgets
+from tallynet.simulation.chain import compute_minimum
 from tallynet.simulation.churn import Churn
 from tallynet.simulation.daily_cycle import DailyCycle
 from tallynet.simulation.faults import FaultInjector
@@ -19,6 +20,7 @@ from tallynet.simulation.partial_links import PartialLinks
 from tallynet.simulation.recovery_checker import RecoveryChecker
 from tallynet.simulation.retention import RetentionChecker
 from tallynet.simulation.scenario import DiskModel, Workload
+from tallynet.simulation.settings_orders import SettingsOperator
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.traffic import Traffic
 from tallynet.simulation.violation import ViolationError
@@ -56,6 +58,7 @@ class Phases:
             node = simulation.nodes[peer]
             simulation.scheduler.call_later(self._random.random(), node.start_process)
         self._cycle.start_cycle()
+        SettingsOperator(simulation).start_orders()
         if self._scenario.is_maintenance:
             Maintenance(simulation).run_scenario()
         elif self._scenario.is_churn:
@@ -183,7 +186,21 @@ class Phases:
             if (process := simulation.nodes[peer].process) is not None
         )
         heights = range(simulation.chain.epoch.height, max(known_heights, default=1) - 1, -1)
-        return next((h for h in heights if not self._bounds.can_decide(self._core, h)), None)
+        height = next((h for h in heights if not self._bounds.can_decide(self._core, h)), None)
+        return height or self._find_unconfirmable_height()
+
+    def _find_unconfirmable_height(self) -> int | None:
+        """A `Final` is confirmed under the registry and the settings that preceded it."""
+        chain = self._simulation.chain
+        decision = chain.finals.get(self._simulation.confirmations.last_confirmed_round + 1)
+        if decision is None or not (decision.expired_phones or decision.order_verdicts):
+            return None
+        epoch, peers = chain.get_epoch(decision.height), self._core
+        quorum = compute_minimum(len(epoch.registry.members), epoch.settings.quorum_percent)
+        has_quorum = len(peers & epoch.registry.indices) >= quorum
+        return (
+            None if has_quorum and chain.is_decision_quorum(peers, epoch.height) else epoch.height
+        )
 
     def _run_recovery_phase(self) -> None:
         simulation = self._simulation

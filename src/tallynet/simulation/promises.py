@@ -6,7 +6,6 @@ from itertools import pairwise
 
 import numpy as np
 
-from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Key, RoundRecord, Table, VoteResult, VoteState
 from tallynet.protocol.records.cell_log import Admissions, VoteId, get_vote_id
 from tallynet.protocol.records.decision import Abort, Checkpoint, Decision, Final
@@ -51,11 +50,8 @@ def _split_rows(tally: Tally) -> list[reference.Row]:
 
 
 class PromiseChecker:
-    def __init__(
-        self, settings: Settings, chain: Chain, ledgers: LedgerChecker, invariants: InvariantChecker
-    ) -> None:
+    def __init__(self, chain: Chain, ledgers: LedgerChecker, invariants: InvariantChecker) -> None:
         self.rounds: dict[int, FinalRound] = {}
-        self._settings = settings
         self._chain = chain
         self._ledgers = ledgers
         self._invariants = invariants
@@ -232,8 +228,10 @@ class PromiseChecker:
             raise ViolationError("refusal", f"round {round_number} counts the refused {refused}")
         rows = reference.count_rows([self._vectors[vote] for vote in counted.items()])
         self._vectors.clear()
-        minimum_votes = self._settings.minimum_label_votes
-        labels = reference.compute_labels(rows, self._settings.averaged_probe_count, minimum_votes)
+        settings = self._chain.settings.by_round[round_number]
+        labels = reference.compute_labels(
+            rows, settings.averaged_probe_count, settings.minimum_label_votes
+        )
         if reference.hash_integers(labels.vector) != final.labels_digest:
             raise ViolationError("exact_tally", f"wrong labels in {decision}; expected {labels}")
         self.rounds[round_number] = FinalRound(decision, counted, batches, rows, labels)

@@ -145,6 +145,7 @@ class Scenario:
     is_maintenance: bool = False  # an operator replaces disks and peers, in place of any fault
     is_handover: bool = False  # servers are replaced during faults that `Handover` draws
     is_churn: bool = False  # rounds span the decisions and faults that `Churn` draws
+    settings_order_count: int = 0  # see `SettingsOperator`
 
     @property
     def is_fault_free(self) -> bool:
@@ -183,7 +184,11 @@ def generate_scenario(seed: int) -> Scenario:
     scenario, random = _generate_always_on_scenario(seed), Random(f"handover {seed}")
     if random.random() < 0.07 and len(scenario.genesis.members) <= 30:
         return _convert_to_handover(random, scenario)
-    return _generate_scenario_without_handover(seed)
+    scenario, random = _generate_scenario_without_handover(seed), Random(f"settings {seed}")
+    # The other scenarios promise progress only under the settings that they have chosen.
+    if random.random() < 0.2 and not (scenario.is_maintenance or scenario.is_fault_free):
+        return replace(scenario, settings_order_count=random.randint(1, 6))
+    return scenario
 
 
 def _generate_scenario_without_handover(seed: int) -> Scenario:

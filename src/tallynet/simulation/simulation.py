@@ -52,10 +52,9 @@ class Simulation:
         self.ledger = Ledger(self.hooks, self.chain)
         self.invariants = InvariantChecker(self.hooks, self.chain, self.ledger)
         self.confirmations = ConfirmationChecker(self.hooks, self.chain, self.ledger)
-        settings = scenario.genesis.settings
         self.ledgers = LedgerChecker(self.chain, self.ledger)
-        self.promises = PromiseChecker(settings, self.chain, self.ledgers, self.invariants)
-        DeletionChecker(settings, self.hooks, self.chain, self.ledgers, self.promises)
+        self.promises = PromiseChecker(self.chain, self.ledgers, self.invariants)
+        DeletionChecker(self.hooks, self.chain, self.ledgers, self.promises)
         self.network = Network(self._environment)
         self.lists = ListPublisher(self._environment, self.chain, self.sign_change)
         self.hooks.on_progress.append(lambda process: self.clients[process.index].schedule_poll())

@@ -135,7 +135,7 @@ class History:
     def first_retained_round(self) -> int:
         """A round that may be unconfirmed displaces no tally."""
         last_round = self.last_final_round - self.needs_confirmations
-        return max(1, last_round - self.get_settings(last_round + 1).retained_round_count + 1)
+        return self.keyring.settings.compute_first_retained_round(last_round)
 
     @property
     def abort_count(self) -> int:
@@ -340,6 +340,8 @@ class History:
 
     def _index_decision(self, decision: Decision) -> None:
         self._last_hash = decision.compute_hash()
+        first_retained_round = self.first_retained_round
+        self.keyring = self.keyring.apply_decision(decision)
         if isinstance(decision.outcome, Final):
             self.last_final_round += 1
             self._released_layouts.clear()
@@ -352,7 +354,8 @@ class History:
         if isinstance(decision.outcome, Abort):
             self._attempt_heights.append(decision.height + 1)
         self._sum_heights |= {item.round_number: decision.height for item in decision.stored}
-        self._sum_heights.pop(self.first_retained_round - 1, None)
+        for number in range(first_retained_round - 1, self.first_retained_round):
+            self._sum_heights.pop(number, None)
         self._index_sums(decision)
         if decision.resets_codec:
             heights = self._reset_heights.setdefault(self.last_final_round + 1, [])
@@ -362,7 +365,6 @@ class History:
         for removal in decision.removals:
             self._removal_heights[removal.index] = decision.height
         self._reachability.add_decision(decision)
-        self.keyring = self.keyring.apply_decision(decision)
         if decision.leaving or self.unsigned_leaving_peers:
             self._update_unsigned_leaving_peers(decision)
         self.height += 1

@@ -79,6 +79,10 @@ class ChangeVerifier:
         self._verified_expiry = self._clock.now
         self._jobs: dict[Hashable, _Job] = {}  # oldest first
 
+    @property
+    def keyring(self) -> Keyring:
+        return self._get_keyring()
+
     def list_claims(self, sources: Iterable[Decision | ChangeRequest]) -> list[Claim]:
         """The first of `sources` is of the current height."""
         return list_claims(self._get_keyring(), sources)

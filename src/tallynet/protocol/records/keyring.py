@@ -1,9 +1,9 @@
-"""Which keys may sign joins and removals. It begins with the genesis, and decisions change it."""
+"""What the genesis and the operator's orders have set: keys, server lists and settings."""
 
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
-from typing import NamedTuple, Self
+from typing import Self
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
@@ -12,20 +12,17 @@ from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.protocol.records.server_lists import PublishedList, extend_lists
+from tallynet.protocol.records.settings_history import SettingsHistory
 from tallynet.protocol.records.signatures import Change, verify_change
 
-
-class SettingsPeriod(NamedTuple):
-    first_round: int
-    settings: Settings
+_DEFAULT_HISTORY = SettingsHistory.from_settings(Settings())
 
 
 @dataclass(frozen=True, eq=False)
 class Keyring:
     genesis_digest: bytes
     operator_public_key: bytes
-    # Each with the first round that runs under it, ascending. The first are those of the genesis.
-    settings_periods: tuple[SettingsPeriod, ...] = (SettingsPeriod(0, Settings()),)
+    settings: SettingsHistory = _DEFAULT_HISTORY
     orders: tuple[KeyOrder, ...] = ()  # all that were applied, oldest first
     # By peer: those that a decision has accepted and none has applied. A rotation voids none.
     accepted_removals: Mapping[int, Removal] = field(default_factory=dict)
@@ -41,13 +38,11 @@ class Keyring:
         lists = extend_lists((), filter(None, [genesis.server_list]))
         has_phones = bool(genesis.packed_members.columns["is_intermittent"].any())
         digest, public_key = genesis.compute_digest(), genesis.operator_public_key
-        periods = (SettingsPeriod(0, genesis.settings),)
-        return cls(digest, public_key, periods, server_lists=lists, has_phones=has_phones)
+        settings = SettingsHistory.from_settings(genesis.settings)
+        return cls(digest, public_key, settings, server_lists=lists, has_phones=has_phones)
 
     def get_settings(self, round_number: int) -> Settings:
-        """A round that is not open yet gets those of the open one."""
-        periods = reversed(self.settings_periods)
-        return next(item.settings for item in periods if item.first_round <= round_number)
+        return self.settings.get_settings(round_number)
 
     @property
     def network_id(self) -> bytes:
@@ -94,6 +89,8 @@ class Keyring:
     def apply_decision(self, decision: Decision) -> "Keyring":
         """The caller has verified the changes of `decision`."""
         keyring = self.apply_orders(decision.key_orders)
+        if (settings := self.settings.apply_decision(decision)) is not self.settings:
+            keyring = replace(keyring, settings=settings)
         if not keyring.has_phones and any(member.is_intermittent for member in decision.joins):
             keyring = replace(keyring, has_phones=True)
         if decision.is_recovery and keyring.server_lists and keyring.has_phones:

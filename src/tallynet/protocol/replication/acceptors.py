@@ -11,6 +11,7 @@ from tallynet.consensus.messages import Accept, Reply, Request
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.order_checks import check_verdicts
 from tallynet.protocol.environment.change_verifier import (
     ChangeVerifier,
     list_proposed_decisions,
@@ -169,8 +170,9 @@ class FleetAcceptor(DurableAcceptor):
             raise RemoteProtocolError("a peer joins with an index that is already used")
         if any(map(epoch.registry.names_other_key, decision.removals + decision.accepted_removals)):
             raise RemoteProtocolError("a removal names another key than the registered one")
-        if decision.cluster_version or decision.settings_order:
-            raise RemoteProtocolError("the decision sets cluster_version or settings_order")
+        if decision.cluster_version:
+            raise RemoteProtocolError("the decision sets cluster_version")
+        check_verdicts(self._verifier.keyring, epoch.registry, decision)
         check_phone_changes(epoch, decision)
         check_ledger_changes(epoch, decision, self._load_layout)
         if not isinstance(outcome, Final):

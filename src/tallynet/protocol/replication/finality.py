@@ -167,7 +167,9 @@ class Finality:
         registry, removals = self._history.epoch.registry, count_recent_removals(self._history)
         member_count = len(self.confirming_peers)
         peer_count = member_count + removals.silent_count
-        maximum_count = compute_share(member_count, self._settings.quorum_percent)
+        # The removals since the `Final` were judged by the quorum of the next round.
+        percent = max(self._settings.quorum_percent, self._history.epoch.settings.quorum_percent)
+        maximum_count = compute_share(member_count, percent)
         if removals.has_later_joins and 2 * maximum_count == peer_count:
             maximum_count = member_count
         return count_required_confirmations(peer_count, len(registry.acceptors), maximum_count)

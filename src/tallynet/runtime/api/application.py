@@ -12,11 +12,18 @@ from tallynet.runtime.api.recovery_route import RecoveryRoute
 from tallynet.runtime.api.router import Route, Router, RouteTable
 from tallynet.runtime.api.routes import Routes
 from tallynet.runtime.api.server import serve_http, serve_remote_http
+from tallynet.runtime.api.settings_routes import SettingsRoutes
 from tallynet.runtime.driver import Driver
 
 
 def list_routes(driver: Driver) -> list[Route]:
-    groups = (Routes(driver), FleetRoutes(driver), RecoveryRoute(driver), MonitoringRoutes(driver))
+    groups = (
+        Routes(driver),
+        FleetRoutes(driver),
+        RecoveryRoute(driver),
+        SettingsRoutes(driver),
+        MonitoringRoutes(driver),
+    )
     return [route for group in groups for route in group.list_routes()]
 
 

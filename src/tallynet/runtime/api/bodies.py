@@ -4,10 +4,11 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
-from tallynet.protocol.genesis import Removal
+from tallynet.protocol.genesis import Removal, Settings
 from tallynet.protocol.interface import Status
 from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
 from tallynet.protocol.records.recovery_order import RecoveryOrder
+from tallynet.protocol.records.settings_history import RecordedOrder
 from tallynet.runtime.pace import Pace
 from tallynet.tally.accuracy import FleetAccuracy
 
@@ -70,6 +71,14 @@ class MembershipRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
 
     removals: list[Removal]
     key_orders: Annotated[list[KeyOrder], Meta(max_length=MAX_ORDER_COUNT)] = []
+
+
+class RoundSettings(Struct, frozen=True):
+    """The settings under which a round runs or ran, and every order that a decision has."""
+
+    round: int
+    settings: Settings
+    orders: tuple[RecordedOrder, ...]
 
 
 class RecoveryRequest(Struct, forbid_unknown_fields=True):

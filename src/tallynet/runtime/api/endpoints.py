@@ -15,6 +15,7 @@ from tallynet.runtime.api.bodies import (
     Pending,
     RecoveryRequest,
     RecoveryResult,
+    RoundSettings,
 )
 
 Content = type | str  # the type of a JSON body, or the media type of any other body
@@ -114,9 +115,9 @@ class Endpoint(enum.Enum):
         {
             400: "invalid_body",
             403: "read_only_token",
-            409: "other_key",
+            409: "other_key, replayed_order",
             413: "body_too_large",
-            422: "invalid_signature",
+            422: "invalid_signature, invalid_order",
             503: "catching_up",
         },
         body=MembershipRequest,
@@ -143,6 +144,14 @@ class Endpoint(enum.Enum):
         },
         ("timeout",),
         RecoveryRequest,
+    )
+    GET_SETTINGS = Operation(
+        "GET",
+        "/v1/settings",
+        "Get the settings of a round, by default the open one, and the orders that change them.",
+        {200: RoundSettings},
+        {**_READ_ERRORS, 404: "round_not_open"},
+        ("round",),
     )
     GET_MEMBERS = Operation(
         "GET",

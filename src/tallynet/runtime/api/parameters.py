@@ -15,6 +15,10 @@ def parse_path_number(request: Request, name: str) -> int:
     return _parse_integer(name, request.path_parameters[name], 1, MAX_NUMBER)
 
 
+def parse_query_number(request: Request, name: str, default: int) -> int:
+    return _parse_integer(name, request.query.get(name) or str(default), 1, MAX_NUMBER)
+
+
 def parse_boolean(request: Request, name: str) -> bool:
     if (text := request.query.get(name) or "false") not in ("true", "false"):
         raise _build_error(name, text, "true or false")

@@ -32,6 +32,7 @@ from tallynet.runtime.api.parameters import (
     parse_timeout,
 )
 from tallynet.runtime.api.router import Route
+from tallynet.runtime.api.settings_routes import check_last_order
 from tallynet.runtime.api.status import collect_peer_status
 from tallynet.runtime.api.votes import DEFAULT_VOTE_TIMEOUT_SECONDS, build_vote_response, read_vote
 from tallynet.runtime.driver import Driver
@@ -160,7 +161,7 @@ class Routes:
         def read_tallies() -> list[PagedTally] | None:
             permission = self._check_permission(round_number, permission_text)  # keys can rotate
             if not self._requests.is_retained(round_number):
-                retention = f"only the last {self._peer.settings.retained_round_count} are retained"
+                retention = f"the first retained round is {self._requests.first_retained_round}"
                 raise ApiError(410, "expired", f"round {round_number} has no tally; {retention}")
             if start == stop:
                 return []
@@ -256,6 +257,7 @@ class Routes:
             message = f"index {removal.index} was issued twice; the revoked key is not registered"
             raise ApiError(409, "other_key", message)
         if body.key_orders:
+            check_last_order(self._driver, body.key_orders)
             self._requests.submit_key_orders(body.key_orders, time.monotonic())
         if body.removals:
             self._requests.submit_removals(body.removals, time.monotonic())
@@ -358,8 +360,10 @@ def _verify_changes(keyring: Keyring, request: MembershipRequest) -> None:
             raise ApiError(422, "invalid_signature", message)
     for order in request.key_orders[-1:]:
         if order not in (*keyring.orders, *keyring.select_orders(request.key_orders)):
-            message = (
-                f"key order {order.sequence} is not signed with the current operator key, "
-                f"or is older than order {keyring.sequence}, which the network has applied"
-            )
+            message = f"key order {order.sequence} is not signed with the current operator key"
+            if order.sequence <= keyring.sequence:
+                message = (
+                    f"key order {order.sequence} is stale: it is not newer than order "
+                    f"{keyring.sequence}, which the network has recorded"
+                )
             raise ApiError(422, "invalid_signature", message)

@@ -19,6 +19,7 @@ READ_PATHS = (
     "/v1/rounds/{round}",
     "/v1/rounds/{round}/tally",
     "/v1/decisions/{height}",
+    "/v1/settings",
     "/v1/members",
     "/v1/attendance",
 )

@@ -79,6 +79,9 @@ class PhoneActivity:
         first_round = last_final_round - self._round_count + 1
         if first_round < self._first_round or last_final_round < self._history.last_final_round:
             return NO_PEERS
+        settings = map(self._history.get_settings, range(first_round, last_final_round + 1))
+        if any(item.expire_after_rounds < self._round_count for item in settings):
+            return NO_PEERS  # rows of these rounds are deleted, or were never written
         self._disk.truncate_table(Table.ACTIVITY, first_round)
         active = map(self._read_phones, range(first_round, last_final_round + 2))
         return self._history.epoch.registry.phones - reduce(operator.or_, active)

@@ -208,10 +208,11 @@ class CatchUp:
                 self._detector.send_ping(worker)
 
     def _store_last_labels(self, decisions: list[Decision], page: HistoryPage) -> None:
-        for decision in reversed(decisions):
-            if isinstance(decision.outcome, Final):
-                self._store_labels(decision.round_number, decision.outcome, page.labels)
-                return
+        """If this peer has yet to apply the settings of their round, they are searched later."""
+        finals = [(item, item.outcome) for item in decisions if isinstance(item.outcome, Final)]
+        if finals and not any(decision.order_verdicts for decision, _ in finals[:-1]):
+            decision, final = finals[-1]
+            self._store_labels(decision.round_number, final, page.labels)
 
     def _store_labels(self, round_number: int, final: Final, encoded: EncodedLabels | None) -> None:
         """If the sender lacks them, or answers an earlier process, they are searched later."""

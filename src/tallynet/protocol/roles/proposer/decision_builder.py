@@ -7,6 +7,7 @@ from tallynet.consensus.messages import Prepare
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.order_checks import judge_orders
 from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.chain.round_records import read_final_unix_ms
 from tallynet.protocol.environment.disk import Disk
@@ -181,6 +182,9 @@ class DecisionBuilder:
             resets_codec=isinstance(outcome, Abort) and outcome.cause is AbortCause.LOST_LABELS,
             lost_rounds=self._list_lost_rounds(),
         )
+        if result is not None:
+            verdicts = judge_orders(self._history.keyring, epoch.registry, decision)
+            decision = replace(decision, order_verdicts=verdicts.encode_verdicts())
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.
         is_urgent = isinstance(outcome, Abort) and outcome.cause is not AbortCause.TALLY_TIMEOUT

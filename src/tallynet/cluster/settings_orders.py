@@ -1,0 +1,68 @@
+"""The operator's changes to the settings of a running network."""
+
+from pathlib import Path
+
+from tallynet.client import ApiError, Client
+from tallynet.cluster.key_orders import append_order, send_orders, submit_orders
+from tallynet.cluster.ledger import read_ledger, write_ledger
+from tallynet.cluster.server_lists import read_network_keyring, save_server_list, sign_server_list
+from tallynet.cluster.signer import open_signer
+from tallynet.errors import OperatorError
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.settings_history import (
+    OrderRefusedError,
+    RecordedOrder,
+    SettingChanges,
+    apply_changes,
+    build_settings_order,
+)
+from tallynet.runtime.files import lock_directory
+
+
+def format_changes(changes: SettingChanges) -> str:
+    return ", ".join(f"{name} = {value}" for name, value in changes.items())
+
+
+def order_settings(
+    directory: Path, client: Client, changes: SettingChanges, timeout_seconds: float
+) -> RecordedOrder:
+    """Return once a decision has recorded the order. A later `Final` applies or refuses it."""
+    list_order = _sign_needed_list(directory, client, changes)
+    with open_signer(directory, client) as signer:
+        orders = append_order(signer, build_settings_order(changes))
+    try:
+        send_orders(client, orders)
+    except ApiError as error:
+        _withdraw_orders(directory, [list_order, orders[-1]])
+        raise OperatorError(f"the order is refused, and nothing changes: {error}") from error
+    submit_orders(client, orders, timeout_seconds)
+    if list_order is not None:
+        save_server_list(directory, client, list_order)
+    return next(o for o in client.get_settings().orders if o.sequence == orders[-1].sequence)
+
+
+def _sign_needed_list(directory: Path, client: Client, changes: SettingChanges) -> KeyOrder | None:
+    """The phones' server list has two of the settings, and must precede an order to lower one."""
+    if not {"minimum_label_votes", "quorum_percent"} & changes.keys():
+        return None
+    with open_signer(directory, client) as signer:
+        keyring = read_network_keyring(signer.genesis, client)
+    *_, old = keyring.settings.iterate_planned_settings()
+    try:
+        new = apply_changes(old, changes)
+    except OrderRefusedError:
+        return None  # the peer reports it
+    is_lowered = (
+        new.minimum_label_votes < old.minimum_label_votes or new.quorum_percent < old.quorum_percent
+    )
+    if not (is_lowered and keyring.server_lists):
+        return None
+    return sign_server_list(directory, client, next_settings=new)[-1]
+
+
+def _withdraw_orders(directory: Path, orders: list[KeyOrder | None]) -> None:
+    """Otherwise the next command would submit them with its own."""
+    with lock_directory(directory):
+        ledger = read_ledger(directory)
+        ledger.pending_orders = [order for order in ledger.pending_orders if order not in orders]
+        write_ledger(directory, ledger)

@@ -1,0 +1,106 @@
+"""Whether a settings order may take effect after a `Final`. It depends only on the chain.
+
+A peer checks an order against the last `Final` when it is submitted, the proposer against the
+`Final` that is to apply it, and each acceptor checks the proposer's verdicts.
+"""
+
+from collections.abc import Iterable
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.quorum import count_decision_quorum
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.records.decision import Decision, Final
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.records.settings_history import (
+    OrderRefusedError,
+    SettingChanges,
+    Verdicts,
+    apply_changes,
+    decode_changes,
+)
+
+
+def check_submitted_orders(history: History, orders: Iterable[KeyOrder]) -> None:
+    """Raise `OrderRefusedError` if the last of the new, signed `orders` would be refused."""
+    *earlier, order = orders
+    keyring = history.keyring.apply_orders(earlier)
+    *_, settings = keyring.settings.iterate_planned_settings(earlier)
+    changed = _apply_to_phones(settings, decode_changes(order), keyring)
+    if history.last_final_round:
+        decision, _ = history.get_final(history.last_final_round)
+        _check_quorums(settings, changed, history.build_registry(decision.height), decision)
+
+
+def judge_orders(keyring: Keyring, registry: Registry, decision: Decision) -> Verdicts:
+    """Return the verdicts for the `Final` `decision`. The other arguments are of its height."""
+    settings, applied, refused = keyring.settings.newest_settings, [], {}
+    for order in keyring.settings.pending_orders:
+        try:
+            settings = _apply_order(settings, order.changes, keyring, registry, decision)
+            applied.append(order.sequence)
+        except OrderRefusedError as error:
+            refused[order.sequence] = str(error)
+    return Verdicts(tuple(applied), refused)
+
+
+def check_verdicts(keyring: Keyring, registry: Registry, decision: Decision) -> None:
+    """Raise `RemoteProtocolError` if `decision` applies an order that it must not apply."""
+    if not decision.order_verdicts:
+        return
+    verdicts, settings = Verdicts.from_decision(decision), keyring.settings.newest_settings
+    pending = {order.sequence: order.changes for order in keyring.settings.pending_orders}
+    if not isinstance(decision.outcome, Final):
+        raise RemoteProtocolError("the decision has verdicts on orders, and is no `Final`")
+    if not {*verdicts.applied, *verdicts.refused} <= pending.keys():
+        raise RemoteProtocolError("the decision has a verdict on an order that is not pending")
+    for sequence in filter(verdicts.applied.__contains__, pending):
+        settings = _apply_order(settings, pending[sequence], keyring, registry, decision)
+
+
+def _apply_order(
+    settings: Settings,
+    changes: SettingChanges,
+    keyring: Keyring,
+    registry: Registry,
+    decision: Decision,
+) -> Settings:
+    changed = _apply_to_phones(settings, changes, keyring.apply_orders(decision.key_orders))
+    _check_quorums(settings, changed, registry, decision)
+    return changed
+
+
+def _apply_to_phones(settings: Settings, changes: SettingChanges, keyring: Keyring) -> Settings:
+    """A phone spells private words in its votes only because its server list has that minimum."""
+    changed = apply_changes(settings, changes)
+    if keyring.server_lists and changed.minimum_label_votes < settings.minimum_label_votes:
+        listed = keyring.server_lists[-1].content.minimum_label_votes
+        if changed.minimum_label_votes < listed:
+            raise OrderRefusedError(
+                f"minimum_label_votes is {changed.minimum_label_votes}, and the newest server "
+                f"list promises {listed} to the phones"
+            )
+    return changed
+
+
+def _check_quorums(old: Settings, new: Settings, registry: Registry, decision: Decision) -> None:
+    """Only another `Final` could undo a quorum that the fleet cannot reach."""
+    assert isinstance(decision.outcome, Final)
+    subject = f"round {decision.round_number} would not be final under the new settings"
+    is_raised = new.quorum_percent > old.quorum_percent
+    if (is_raised or new.cohort_minimum_percent > old.cohort_minimum_percent) and (
+        shortfall := registry.find_shortfall(decision.outcome.participants, new)
+    ):
+        raise OrderRefusedError(f"{subject}: {shortfall}")
+    joined = PeerSet.from_indices(m.index for m in decision.joins if not m.is_intermittent)
+    removed = PeerSet.from_indices(removal.index for removal in decision.removals)
+    acceptors = (registry.acceptors | joined) - removed
+    quorum = count_decision_quorum(len(acceptors), new.quorum_percent)
+    if is_raised and (count := len(decision.reachable & acceptors)) < quorum:
+        raise OrderRefusedError(
+            f"{subject}: {count:,} of {len(acceptors):,} always-on peers were reachable; "
+            f"a decision would need {quorum:,}"
+        )

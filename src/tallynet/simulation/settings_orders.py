@@ -1,0 +1,46 @@
+"""An operator who changes the settings at random times, through any ready peer."""
+
+from random import Random
+
+from tallynet.protocol.records.settings_history import build_settings_order
+from tallynet.simulation.simulation import Simulation
+
+_SEQUENCE_STEP = 1_000  # `ListPublisher` takes the sequences in between
+_MEAN_INTERVAL_SECONDS = 6.0
+_VALUES: dict[str, list[float]] = {
+    "minimum_label_votes": [1, 1, 2, 3, 0],  # 0 is out of range, so a `Final` refuses it
+    "retained_round_count": [1, 2, 3, 100],
+    "expire_after_rounds": [0, 1, 2, 10],
+    "straggler_timeout_seconds": [3.0, 8.0, 30.0],
+    "target_timeout_seconds": [0.0, 5.0],
+    "quorum_percent": [60, 60, 67, 75, 100],
+    "cohort_minimum_percent": [0, 30, 60],
+}
+
+
+class SettingsOperator:
+    """It skips the checks of the HTTP API, and loses an order whose peer stops."""
+
+    def __init__(self, simulation: Simulation) -> None:
+        self._simulation = simulation
+        self._random = Random(f"orders {simulation.scenario.seed}")
+        self._sequence = 0
+
+    def start_orders(self) -> None:
+        delay = 0.0
+        for _ in range(self._simulation.scenario.settings_order_count):
+            delay += self._random.expovariate(1 / _MEAN_INTERVAL_SECONDS)
+            self._simulation.scheduler.call_later(delay, self._submit_order)
+
+    def _submit_order(self) -> None:
+        simulation, random = self._simulation, self._random
+        processes = [p for p in simulation.list_processes() if not p.phone and p.peer.is_ready]
+        if not processes:
+            return
+        names = random.sample(sorted(_VALUES), random.randint(1, 3))
+        self._sequence += _SEQUENCE_STEP
+        changes = {name: random.choice(_VALUES[name]) for name in names}
+        order = simulation.sign_change(build_settings_order(changes, self._sequence))
+        process = random.choice(processes)
+        simulation.hooks.add_note(f"peer {process.index} gets order {order.sequence}: {changes}")
+        process.add_event("order", process.peer.requests.submit_key_orders, [order])
