@@ -49,3 +49,24 @@ The simulator's peers do not restart themselves, so the expected failure became 
 and `test_server_with_a_new_disk_leaves_the_abandoned_chain_of_a_phone` on real peers.
 
 Since [trust-1](trust-1-one-phone-forges-a-round.md), a server follows an intermittent phone only during a recovery, so both tests order one.
+
+## Third fix
+
+[A review of ported tests](../decisions/ported-fault-tests.md) found that the simulator reports `one_decision` if the wiped server is cut off for 30 s with a diverged outbound-only peer.
+It is this bug. `c73fe01` has the same case as a strict expected failure. The second fix only repaired it afterwards, and the later rule for intermittent phones hid it, since the test's phone was one.
+The server is not ready on that chain, and serves no labels. But it reports the chain's last round in its status and gives the chain to other wiped peers, and peers that
+joined only that chain could have made it a quorum.
+
+A suspicion no longer counts as an answer. While a server is unheard, a wiped peer follows an outbound-only peer only in three cases:
+
+| case | why it is needed, and safe |
+| --- | --- |
+| A quorum has confirmed its chain | Any other chain then conflicts with its own. |
+| Most acceptors of its registry are ahead, and the source has their most common height and hash | Progress without a server's disk needs such a majority anyway. A recovery leaves at most 40% behind, apart from peers that must never run again. |
+| The operator runs `cluster recover` | The outbound-only peers may have the last copy. The command fetches first, so that it names the right last round. If that chain was abandoned, the second fix applies. |
+
+Counting senders that the genesis lacks was rejected: the abandoned chain may have registered them. So a fleet whose outbound-only majority joined later needs the operator, once every
+server is wiped or silent. A first version fetched only during the order itself. The command then told the operator that the last final round was 0.
+
+The 30 s are back in `test_wiped_server_fetches_the_chain…`, and `test_answer_of_another_wiped_server…` has them too. Both fail without the fix.
+`test_wiped_servers_follow_a_majority_of_outbound_only_peers` covers the second case.

@@ -86,7 +86,7 @@ It ran the earlier form of eleven tests against the new code. It did not repeat 
 | `test_fan_in::test_no_server_polls_others…` | Checked the margin only if no peer reported the round | No peer reports it, so the check is now unconditional. The earlier premise, a missing round, no longer occurs here. |
 | `test_codec_reset::test_rounds_after_a_reset…` | Waits 90 s for `first_missing_round`, which was null at once | The earlier form fails. Accepted as weaker: the changelog states the delay after a restart. |
 | `test_split_servers::test_partly_connected_holder…` | Cuts two peers fewer | Accepted: its phones are now acceptors, and the earlier cut leaves 11 where a decision needs 13. |
-| `test_divergence::…although_a_phone_calls_first` | No cut of 30 s for the outbound-only peer | Accepted: the intermittent phone keeps both cuts. With 30 s, a wiped server fetches a diverged outbound-only peer's chain before it is ready, and the simulator reports `one_decision`. It does so on `21367db` too. |
+| `test_divergence::…although_a_phone_calls_first` | No cut of 30 s for the outbound-only peer | Accepted: the intermittent phone keeps both cuts. With 30 s, a wiped server fetches a diverged outbound-only peer's chain before it is ready, and the simulator reports `one_decision`. It does so on `21367db` too. That was [ops-62](../bugs/ops-62-abandoned-chain-returns.md); it is fixed, and the cut is restored. |
 
 ### Only read: weaker, and accepted
 

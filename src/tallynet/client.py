@@ -300,6 +300,10 @@ class Client:
         body = msgspec.json.encode(MembershipRequest([], list(orders)))
         self._send_request("POST", "/v1/membership", {}, body)
 
+    def prepare_recovery(self, timeout: float = 60.0) -> None:
+        """Return once the peer has the decisions of every running peer that it has heard."""
+        self._send_request("POST", "/v1/recovery/fetch", {"timeout": timeout}, b"")
+
     def submit_recovery(self, request: RecoveryRequest, timeout: float = 60.0) -> int:
         """Return the peer's height once it is above that of the operator's order."""
         body = msgspec.json.encode(request)

@@ -47,7 +47,7 @@ def start_fleet(tmp_path, free_ports):
 
 def wait_for_round_1(network):
     """Wait until the wiped server 0 has fetched it from an outbound-only peer."""
-    wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
+    wait_until(lambda: "final round of this peer is 1." in network.recover(0, exit_code=1))
 
 
 def test_running_majority_continues_once_the_operator_names_the_dead_servers(start_fleet):
@@ -105,9 +105,7 @@ def test_server_with_a_new_disk_leaves_the_abandoned_chain_of_a_phone(start_flee
     network.stop_peers(running)
     shutil.rmtree(network.get_path(0) / "state")
     network.start_peers([0, 3], is_ready=False)
-    wait_until(
-        lambda: len({network.clients[index].get_status().undecided_height for index in (0, 3)}) == 1
-    )
+    wait_until(lambda: "final round of this peer is 2." in network.recover(0, exit_code=1))
 
     network.start_peers([1, 2, *others])
 

@@ -144,7 +144,8 @@ def test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead():
     assert get_status(simulation, 0).cause == "no_quorum"
 
 
-@pytest.mark.parametrize(("is_intermittent", "cut_seconds"), [(False, 1), (True, 1), (True, 30)])
+@pytest.mark.parametrize("cut_seconds", [1, 30])
+@pytest.mark.parametrize("is_intermittent", [False, True])
 def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first(
     is_intermittent, cut_seconds
 ):
@@ -199,7 +200,8 @@ def test_only_a_disk_that_has_fetched_its_whole_chain_is_discarded_for_another_c
     assert not phone.peer.has_fetched_other_chain
 
 
-def test_answer_of_another_wiped_server_does_not_make_a_phone_the_source():
+@pytest.mark.parametrize("cut_seconds", [1, 30])
+def test_answer_of_another_wiped_server_does_not_make_a_phone_the_source(cut_seconds):
     members = [build_member(index, accepts_inbound=index != 5) for index in range(6)]
     simulation = start_network(members)
     decision = run_round(simulation, range(6)).decision
@@ -213,10 +215,30 @@ def test_answer_of_another_wiped_server_does_not_make_a_phone_the_source():
     phone = start_diverged_process(simulation, 5)
     phone.peer._detector.send_ping(0)
     phone.request_flush()
-    simulation.scheduler.advance_time(1)
+    simulation.scheduler.advance_time(cut_seconds)
     simulation.network.remove_cut(cut)
 
     simulation.scheduler.advance_time(60)
+
+    for server in (0, 1):
+        requests = simulation.nodes[server].process.peer.requests
+        assert requests.read_decision(decision.height) == decision.encoded
+
+
+@pytest.mark.parametrize("has_diverged_peer", [False, True])
+def test_wiped_servers_follow_a_majority_of_outbound_only_peers(has_diverged_peer):
+    """Server 2 is dead, and the other two have lost their disks. No operator is needed."""
+    simulation = start_network([build_member(i, accepts_inbound=i < 3) for i in range(15)])
+    decision = run_round(simulation, range(15)).decision
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers([0, 1, 2, 14])
+    for server in (0, 1):
+        simulation.wipe_peer(server)
+    simulation.start_peers([0, 1])
+    if has_diverged_peer:
+        start_diverged_process(simulation, 14)
+
+    simulation.wait_for_catch_up(range(2), TIMEOUT_SECONDS)
 
     for server in (0, 1):
         requests = simulation.nodes[server].process.peer.requests

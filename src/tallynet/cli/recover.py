@@ -55,6 +55,7 @@ def recover_without_quorum(
     """
     stored_height = read_last_stored_height(peer_directory)  # first: the peer can decide more
     client = Client.from_peer_directory(peer_directory)
+    client.prepare_recovery(timeout)
     first_status = client.get_status()
     last_round = first_status.last_final_round
     if after_round != last_round:

@@ -94,9 +94,7 @@ class Inbox:
             return
         self.dispatcher.dispatch_message(sender, message)
         if message.height > self._history.height:
-            self._sources.handle_higher_height(
-                sender, message.height, self._get_fetch_delay(message)
-            )
+            self._sources.handle_higher_height(sender, message, self._get_fetch_delay(message))
 
     def _handle_during_step(self, sender: int, message: Message) -> bool:
         """Complete the postponed step and return False, unless `message` does not need that."""

@@ -387,9 +387,16 @@ class Peer:
         attempt = self._sequence.attempt
         return attempt is not None and attempt.elections.resign_roles()
 
+    def prepare_recovery(self, now: float) -> str:
+        """Fetch later decisions from any peer. Return a description until that has ended."""
+        self._clock.advance_time(now)
+        self._sources.check_timeouts(is_ordered=True)
+        source = self._get_history_source()
+        return "" if source is None else describe_history_source(source)
+
     def submit_recovery(self, plan: RecoveryPlan, now: float) -> str:
         """Return what keeps the verified order from taking effect at this height, if anything."""
-        self._clock.advance_time(now)
+        obstacle = self.prepare_recovery(now)
         if (attempt := self._sequence.deciding_attempt) is None:
             return self.requests.get_status().progress.reason
         if servers := self._conflicts.unregistered_servers:  # no poll reaches them
@@ -397,9 +404,7 @@ class Peer:
                 f"another chain of decisions runs on {format_peers(servers)}. To follow it, stop "
                 "this peer and move its state directory away; to abandon it, stop those servers"
             )
-        if (source := self._get_history_source()) is not None:
-            return describe_history_source(source)
-        return attempt.submit_recovery(plan)
+        return obstacle or attempt.submit_recovery(plan)
 
     def has_effects(self, deadline: float) -> bool:
         """Return whether `collect_effects` has more to report than the known `deadline`."""

@@ -129,6 +129,14 @@ class Endpoint(enum.Enum):
         {200: CancelledRemovals},
         {403: "read_only_token"},
     )
+    POST_RECOVERY_FETCH = Operation(
+        "POST",
+        "/v1/recovery/fetch",
+        "Fetch later decisions from any running peer, although a server does not answer.",
+        {200: RecoveryResult},
+        {400: "invalid_parameter", 403: "read_only_token", 503: "unavailable"},
+        ("timeout",),
+    )
     POST_RECOVERY = Operation(
         "POST",
         "/v1/recovery",

@@ -25,7 +25,16 @@ class RecoveryRoute:
         self._peer = driver.peer
 
     def list_routes(self) -> list[Route]:
-        return [Route(Endpoint.POST_RECOVERY, self.post_recovery)]
+        return [
+            Route(Endpoint.POST_RECOVERY, self.post_recovery),
+            Route(Endpoint.POST_RECOVERY_FETCH, self.post_fetch),
+        ]
+
+    async def post_fetch(self, request: Request) -> Response:
+        deadline = time.monotonic() + parse_timeout(request, DEFAULT_RECOVERY_TIMEOUT_SECONDS)
+        while obstacle := self._peer.prepare_recovery(time.monotonic()):
+            await self._wait_for_progress(deadline, obstacle)
+        return build_json_response(RecoveryResult(self._driver.get_status().undecided_height))
 
     async def post_recovery(self, request: Request) -> Response:
         deadline = time.monotonic() + parse_timeout(request, DEFAULT_RECOVERY_TIMEOUT_SECONDS)
@@ -39,13 +48,16 @@ class RecoveryRoute:
             log_warning("recovery_ordered", height=order.height, lost_peers=order.lost_peers)
         while (height := driver.get_status().undecided_height) <= order.height:
             obstacle = self._peer.submit_recovery(plan, time.monotonic())
-            driver.schedule_flush()
             if obstacle == QUORUM_REFUSAL:
                 raise ApiError(409, "has_quorum", obstacle)
-            if (remaining := deadline - time.monotonic()) <= 0:
-                raise ApiError(503, "unavailable", obstacle or "no decision was chosen in time")
-            await driver.wait_for_progress(min(remaining, _POLL_SECONDS))
+            await self._wait_for_progress(deadline, obstacle or "no decision was chosen in time")
         return build_json_response(RecoveryResult(height))
+
+    async def _wait_for_progress(self, deadline: float, obstacle: str) -> None:
+        self._driver.schedule_flush()
+        if (remaining := deadline - time.monotonic()) <= 0:
+            raise ApiError(503, "unavailable", obstacle)
+        await self._driver.wait_for_progress(min(remaining, _POLL_SECONDS))
 
     def _verify_request(self, body: RecoveryRequest) -> RecoveryPlan:
         """A restored chain can predate a revocation, or the rotation to the key of `body`."""
