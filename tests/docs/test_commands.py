@@ -1,4 +1,8 @@
-"""The commands of the README and the tutorial, as printed there."""
+"""The commands of the README, the tutorial and the procedures, as printed there."""
+
+import shlex
+
+import pytest
 
 from tests.docs.support import read_code_blocks
 
@@ -19,3 +23,27 @@ def test_tutorial_commands_print_the_documented_output(run_script):
             output = run_script(code)
         else:
             assert output.endswith(code)
+
+    (example,) = [code for kind, code in read_code_blocks("docs/python-client.md") if kind == "py"]
+    output = run_script(f"tallynet cluster start keyboards\npython -c {shlex.quote(example)}")
+    assert output.endswith("['días']\n")
+
+
+@pytest.mark.parametrize(
+    ("page", "heading"),
+    [
+        ("operations.md", "Replace a server"),
+        ("failure-modes.md", "Example: find out why a round stalls"),
+        ("disaster-recovery.md", "Example: lose most of the servers"),
+    ],
+)
+def test_procedure_prints_the_documented_output(run_script, free_ports, page, heading):
+    """Each `text` block is part of the output of the `sh` block before it."""
+    blocks = read_code_blocks(f"docs/{page}", heading)
+    assert {language for language, _ in blocks} == {"sh", "text"}
+    for language, code in blocks:
+        if language == "sh":
+            script = code.replace("21100", str(free_ports[-1]))
+            output = run_script(script.replace("11100", str(free_ports[-2])))
+        else:
+            assert code.strip() in output
