@@ -19,9 +19,13 @@ The open round is missing while any holder of a released vote that the chain had
 
 Seed 3679 then showed a second path: a vote counted as corrupt if its voter was the only silent source, although that voter was also one of its two holders. A silent holder now always counts as one.
 
+That fix covered only the first loss of a vote. Transcribing the rule into `ledger.pml` showed the same exception in the test for a futile recovery: a recovered vote was abandoned if its
+voter was a holder and had stopped. Such a voter submits its vote again when it returns, so no run had shown it. Both tests now share one function.
+
 ## Test
 
-`test_only_holder_stops_during_the_fold` with `is_recovered`, and `test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it`.
+`test_only_holder_stops_during_the_fold` with `is_recovered`, and `test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it`, and
+`test_recovered_vote_is_not_abandoned_while_its_voter_is_a_stopped_holder`. The model has both mistakes as switches.
 
 ## Not covered
 

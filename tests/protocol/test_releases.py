@@ -38,3 +38,14 @@ def test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it(
     )
 
     assert any(voter in release.abandoned for release in abort.released) == is_abandoned
+
+
+def test_recovered_vote_is_not_abandoned_while_its_voter_is_a_stopped_holder():
+    history, abort = build_history(), Abort("", AbortCause.LOST_VOTES)
+    losses = [Loss(LossKind.VOTES, build_set(0), 2, 0, 0)]
+
+    abort = plan_releases(
+        abort, history, history.epoch.ledger, build_batch(4), losses, build_set(1, 2, 3, 4)
+    )
+
+    assert not any(release.abandoned for release in abort.released)

@@ -62,9 +62,15 @@ def plan_releases(
 
 def _is_unreadable(history: History, ledger: Ledger, loss: Loss, reachable: PeerSet) -> bool:
     """Return whether the fragments are corrupt, so that each inventory would show the vote."""
-    if all(p == loss.voter and not _is_holder(history, loss, p) for p in loss.silent_sources):
-        return True
-    return _is_recovery_futile(history, ledger, loss, reachable)
+    is_proven = not _find_silent_holders(history, loss)
+    return is_proven or _is_recovery_futile(history, ledger, loss, reachable)
+
+
+def _find_silent_holders(history: History, loss: Loss) -> PeerSet:
+    """A voter that is no holder is a source too, but no inventory shows its copy."""
+    if loss.voter is None or _is_holder(history, loss, loss.voter):
+        return loss.silent_sources
+    return loss.silent_sources - PeerSet.from_indices([loss.voter])
 
 
 def _is_holder(history: History, loss: Loss, voter: int) -> bool:
@@ -78,7 +84,7 @@ def _is_recovery_futile(history: History, ledger: Ledger, loss: Loss, reachable:
     """A holder that the poll misses too may have stopped since the vote's last recovery."""
     if not _has_recovered_vote(ledger.batches, loss):
         return False
-    if all(peer == loss.voter or peer in reachable for peer in loss.silent_sources):
+    if _find_silent_holders(history, loss) <= reachable:
         return True
     outcomes = (history.get_decision(h).outcome for h in range(loss.height, history.height))
     checkpoints = (outcome for outcome in outcomes if isinstance(outcome, Checkpoint))
