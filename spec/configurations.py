@@ -40,6 +40,7 @@ TWO_DECISIONS = "chosen_decision"
 TWO_RESULTS = "final_result"
 DOUBLED_VOTER, WRONG_TALLY, DROPPED_VOTE = "is_doubled", "is_miscounted", "is_dropped"
 UNACCOUNTED_VOTE, UNRECOVERED_VOTE, LOST_LEDGER = "is_unaccounted", "is_unrecovered", "is_lost"
+ABANDONED_VOTE = "is_abandoned_early"
 LOST_BATCH = "sum_holders"
 TWO_VOTES = "acknowledged_vote==vote"
 LOST_VOTE = "closed_vote==acknowledged_vote"
@@ -116,6 +117,8 @@ _wiped_ledger = configure_model("ledger", VOTES={0}, UPLOADS=1, WIPE_PEERS={0})
 _two_vectors = configure_model("ledger", VOTES={0, 1}, HEIGHTS=2)
 _two_voters = configure_model("ledger", VOTES={0, 2}, HEIGHTS=2)
 _removed_voter = configure_model("ledger", "WITH_REMOVAL", VOTES={2}, UPLOADS=1, HEIGHTS=2)
+_windows = _two_voters.add_macros("WITH_WINDOWS")
+_abandoned_vote = configure_model("ledger", "WITH_ABANDONED_VOTES", VOTES={0}, UPLOADS=1, HEIGHTS=4)
 _keepers = configure_model("keepers", N=3, WIPE_PEERS={0, 1, 2})
 _other_keepers = configure_model("keepers", N=4, HOLDING_PEERS={0, 1}, WIPE_PEERS={1, 2, 3})
 _single_holder = _keepers.add_macros("HOLDING_PEERS=1")
@@ -192,6 +195,8 @@ REMOVED_RULES = [
     *remove_rule(_wiped_ledger, "BUG_FINAL_BEFORE_RECOVERY_IS_STORED", LOST_LEDGER),
     *remove_rule(_two_vectors, "BUG_RELEASE_KEEPS_ATTEMPT", DROPPED_VOTE),
     *remove_rule(_two_voters, "BUG_FINAL_IGNORES_INVENTORY", UNRECOVERED_VOTE),
+    *remove_rule(_windows, "BUG_WINDOW_PASSES_RECOVERABLE_VOTE", UNRECOVERED_VOTE),
+    *remove_rule(_windows, "BUG_FINAL_BEFORE_LAST_WINDOW", UNRECOVERED_VOTE),
     *remove_rule(_removed_voter, "BUG_REMOVED_VOTER_COUNTS", "lacks_quorum"),
     *remove_rule(_keepers, "BUG_LOST_VOTES_UNREPORTED", LOST_BATCH),
     *remove_rule(_single_holder, "BUG_FEW_HOLDERS_UNREPORTED", LOST_BATCH),
@@ -238,6 +243,10 @@ LARGE_SEARCHES = [
     configure_model("ledger", VOTES={0, 2}, FOLDS=2, WIPE_PEERS={0}),
     configure_model("ledger", "WITH_REMOVAL", VOTES={0, 2}, CELLS=2),
     configure_model("ledger", WIPE_PEERS={0}),
+    configure_model("ledger", "WITH_WINDOWS", "WITH_CODEC_RESET", VOTES={0, 2}),
+    configure_model("ledger", "WITH_ABANDONED_VOTES", VOTES={0, 2}, CORRUPT_VOTES={2}),
+    *remove_rule(_abandoned_vote, "BUG_RECOVERED_VOTE_ABANDONED", ABANDONED_VOTE),
+    *remove_rule(_abandoned_vote, "BUG_VOTER_IS_NO_HOLDER", ABANDONED_VOTE),
     *remove_rule(
         configure_model("ledger", "WITH_REMOVAL", VOTES={0, 2}),
         "BUG_SUM_OF_ENDED_ATTEMPT",

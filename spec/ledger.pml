@@ -9,7 +9,8 @@
  *   - a vote that is acknowledged in the last attempt is in the final tally;
  *   - an admitted voter of an ended height is listed, or is in a released cell or a dropped sum;
  *   - the registered voters of the final tally are a quorum;
- *   - a Final omits no voter whose vote the servers of its last poll can recover;
+ *   - a Final omits no voter whose vote the servers of its last pass of polls can recover;
+ *   - no vote is abandoned while a stopped server has an intact copy;
  *   - nothing listed is deleted before its replacement is stored, even if one disk is lost.
  */
 
@@ -30,6 +31,9 @@
 #ifndef FOLDS
 #define FOLDS 1
 #endif
+#ifndef CORRUPT_VOTES
+#define CORRUPT_VOTES 0 /* an inventory shows them, but no count can read them */
+#endif
 #define VOTE_COUNT 3
 #define BATCH_LIMIT 4
 
@@ -47,6 +51,7 @@ typedef Height {
     byte admitted;  /* votes in the committed logs */
     byte closed;    /* voters of the closed cells */
     byte released;  /* voters of the released cells */
+    byte abandoned; /* those of them whose votes no decision recovers */
     byte inventory; /* votes that the proposer's poll has found at this height */
     byte holders[VOTE_COUNT]
 }
@@ -74,15 +79,18 @@ byte batch_count, summed_count, summed_votes;
 
 Sum sums[FOLDS + 1]; /* numbered from 1; the last one is the proposer's fold */
 byte fold_count, receipts, polled_servers, upload_count;
+byte window; /* the voters that the last poll has covered */
 
 /* For the properties only. */
 byte acknowledged_votes; /* with the current attempt */
-byte dropped_voters;
+byte dropped_voters, reset_height;
+byte first_window_servers; /* they have answered the previous poll of this pass */
 bool has_lost_disk, is_doubled, is_miscounted, is_dropped, lacks_quorum;
-bool is_unaccounted, is_unrecovered, is_lost;
+bool is_unaccounted, is_unrecovered, is_lost, is_abandoned_early;
 
 /* Temporary values, which are 0 between steps. */
 byte subject, vote, servers, index, other, votes, found, tally, choice;
+byte stopped_servers;
 bool is_abort;
 
 #define NOW heights[height]
@@ -173,6 +181,8 @@ inline end_decision() {
 #ifndef BUG_INVENTORY_OF_EARLIER_HEIGHT
         heights[index].inventory = 0;
         polled_servers = 0;
+        first_window_servers = 0;
+        window = 0;
 #endif
         skip
     }
@@ -198,7 +208,34 @@ inline end_decision() {
 #define EXCLUDED_VOTES LISTED_VOTES
 #endif
 #define RECOVERABLE(number, excluded) \
-    (heights[number].inventory & heights[number].released & registered & ~VOTERS(excluded))
+    (heights[number].inventory & AWAITED_VOTERS(number) & ~VOTERS(excluded))
+#define AWAITED_VOTERS(number) (heights[number].released & ~heights[number].abandoned & registered)
+
+/* The window stays where it has a recoverable vote. After the last one, a new pass begins. */
+inline poll_inventories() {
+#ifdef WITH_WINDOWS
+    votes = 0;
+#ifndef BUG_WINDOW_PASSES_RECOVERABLE_VOTE
+    for (subject : 0 .. height - 1) {
+        votes = votes | RECOVERABLE(subject, NOW.listed | NOW.admitted)
+    }
+#endif
+    if
+    :: votes == 0 && window == 3 -> window = 4; first_window_servers = polled_servers
+    :: votes == 0 && window != 3 -> window = 3; first_window_servers = 0
+    :: else
+    fi;
+#else
+    window = 7;
+#endif
+    printf("peer set %d answers a poll for the votes %d\n", servers, window);
+    polled_servers = servers;
+    for (subject : 0 .. height - 1) {
+        find_stored_votes(subject, servers);
+        heights[subject].inventory = found & heights[subject].released & window
+    }
+    skip
+}
 
 /* The logs choose between two vectors. Here `choice` does, which includes their choice. */
 inline decide_checkpoint() {
@@ -212,8 +249,46 @@ inline decide_checkpoint() {
     end_decision()
 }
 
-/* Any abort may release any cell, or drop the sum. Bit CELLS * h + c of `choice` is a cell. */
-inline decide_abort(drops_sum) {
+/* Server A is also the voter of X and Y. */
+#ifdef BUG_VOTER_IS_NO_HOLDER
+#define SILENT_HOLDERS (ALL_PEERS & ~servers & ~(vote < 2))
+#else
+#define SILENT_HOLDERS (ALL_PEERS & ~servers)
+#endif
+#ifdef BUG_RECOVERED_VOTE_ABANDONED
+#define IS_RECOVERY_FUTILE true
+#else
+#define IS_RECOVERY_FUTILE ((SILENT_HOLDERS & stopped_servers) == 0)
+#endif
+
+/* A count has searched `servers` for `vote` of the height `subject`. The poll has missed
+ * `stopped_servers`. If the vote is abandoned, the following abort releases its cell.
+ */
+inline judge_lost_vote() {
+    votes = (subject == height -> NOW.admitted : 0);
+    found = 0; /* the recovered ones */
+    for (index : 0 .. batch_count - 1) {
+        votes = votes | (batches[index].height == subject -> batches[index].votes : 0);
+        found = found | (batches[index].height == subject && batches[index].is_recovered ->
+            batches[index].votes : 0)
+    }
+    other = (CONTAINS(CORRUPT_VOTES, vote) -> 0 : heights[subject].holders[vote]);
+    if
+    :: CONTAINS(votes, vote) && (other & servers) == 0 &&
+        (SILENT_HOLDERS == 0 || CONTAINS(found, vote) && IS_RECOVERY_FUTILE) ->
+        printf("proposer abandons vote %d of height %d\n", vote, subject);
+        heights[subject].abandoned = heights[subject].abandoned | VOTERS(BIT(vote));
+        choice = choice | BIT(CELLS * subject + (CELLS == 2 && vote == 2));
+        is_abandoned_early = (other & stopped_servers) != 0;
+        assert(!is_abandoned_early)
+    :: else
+    fi
+}
+
+/* Any abort may release any cell, drop the sum or reset the codec, after which only the sum can
+ * be read. Bit CELLS * h + c of `choice` is a cell.
+ */
+inline decide_abort(drops_sum, resets_codec) {
     begin_decision();
     for (subject : 0 .. height) {
         votes = 0;
@@ -245,6 +320,13 @@ inline decide_abort(drops_sum) {
     fi;
     votes = NOW.admitted & NOW.closed & ~NOW.released;
     add_batch(height, votes, false);
+    for (subject : 0 .. (resets_codec -> height : -1)) {
+        dropped_voters = dropped_voters | VOTERS(heights[subject].admitted);
+        heights[subject].released = 0
+    }
+    reset_height = (resets_codec -> height + 1 : reset_height);
+    for (index : 0 .. (resets_codec -> batch_count : 0) - 1) { batches[index].votes = 0 }
+    remove_empty_batches();
 #ifndef BUG_RELEASE_KEEPS_ATTEMPT
     is_abort = true;
 #endif
@@ -259,6 +341,12 @@ inline decide_abort(drops_sum) {
 /* One vote is a quorum here, so that a round can end without the other voter. */
 #define HAS_QUORUM(votes, voters) (((votes) & (voters)) != 0)
 
+#ifdef BUG_FINAL_BEFORE_LAST_WINDOW
+#define IS_PASS_COMPLETE (window != 0)
+#else
+#define IS_PASS_COMPLETE ((window & 4) != 0)
+#endif
+
 /* Set `choice` to whether no vote of a released cell is left to be recovered, or to be stored. */
 inline check_recovery() {
     choice = true;
@@ -268,7 +356,7 @@ inline check_recovery() {
     }
 #endif
     for (index : 0 .. height - 1) {
-        choice = choice && (heights[index].released == 0 || polled_servers != 0);
+        choice = choice && (heights[index].released == 0 || IS_PASS_COMPLETE);
 #ifndef BUG_FINAL_IGNORES_INVENTORY
         choice = choice && RECOVERABLE(index, NOW.listed | NOW.admitted) == 0
 #endif
@@ -287,8 +375,10 @@ inline decide_final() {
     assert(!is_dropped);
     assert(!lacks_quorum);
     for (subject : 0 .. height - 1) {
+        find_stored_votes(subject, first_window_servers);
+        votes = found & 3;
         find_stored_votes(subject, polled_servers);
-        found = found & heights[subject].released & registered;
+        found = (window == 4 -> votes | found & 4 : found) & AWAITED_VOTERS(subject);
         is_unrecovered = (found & ~VOTERS(LISTED_VOTES)) != 0;
         assert(!is_unrecovered);
         heights[subject].released = 0
@@ -303,7 +393,7 @@ inline start_fold() {
     votes = 0;
     for (index : 0 .. choice - 1) {
         find_stored_votes(batches[index].height, ALL_PEERS);
-        votes = votes | batches[index].votes & ~found;
+        votes = votes | batches[index].votes & (~found | CORRUPT_VOTES);
         tally = tally + TALLY(batches[index].votes)
     }
     if
@@ -353,6 +443,7 @@ inline disperse_vote() {
     if
     :: IS_MAJORITY(servers) && !CONTAINS(TAKEN_VOTERS | heights[subject].closed, vote) ->
         heights[subject].admitted = heights[subject].admitted | BIT(vote);
+        dropped_voters = dropped_voters | (subject < reset_height -> VOTERS(BIT(vote)) : 0);
         acknowledged_votes = acknowledged_votes | (heights[subject].attempt == NOW.attempt) << vote
     :: else
     fi
@@ -415,15 +506,7 @@ active proctype run_network() {
             select_servers();
             if
             :: IS_MAJORITY(servers) && (servers & ~SERVERS_AT(height)) == 0 ->
-                d_step {
-                    printf("peer set %d answers a poll\n", servers);
-                    polled_servers = servers;
-                    for (subject : 0 .. height - 1) {
-                        find_stored_votes(subject, servers);
-                        heights[subject].inventory = found & heights[subject].released
-                    }
-                    skip
-                }
+                d_step { poll_inventories() }
             :: else
             fi
         :: fold_count < FOLDS && batch_count > 0 ->
@@ -449,8 +532,19 @@ active proctype run_network() {
         :: IS_OPEN && CAN_DECIDE && height < HEIGHTS - 1 ->
             select_number(choice, BIT(CELLS * (height + 1)) - 1);
             if
-            :: d_step { decide_abort(false) }
-            :: NOW.sum != NONE && !CAN_RECORD -> d_step { decide_abort(true) }
+            :: d_step { decide_abort(false, false) }
+            :: NOW.sum != NONE && !CAN_RECORD -> d_step { decide_abort(true, false) }
+#ifdef WITH_CODEC_RESET
+            :: d_step { decide_abort(false, true) }
+#endif
+#ifdef WITH_ABANDONED_VOTES
+            :: select_number(subject, height);
+                select_number(vote, VOTE_COUNT - 1);
+                select_number(servers, ALL_PEERS);
+                select_number(stopped_servers, ALL_PEERS);
+                stopped_servers = stopped_servers & ~servers;
+                d_step { judge_lost_vote(); decide_abort(false, false) }
+#endif
             fi
         :: IS_OPEN && CAN_DECIDE && IS_CLOSED &&
             HAS_QUORUM(NOW.listed | NOW.admitted, COUNTED_VOTERS) ->
@@ -483,7 +577,7 @@ active proctype run_network() {
         d_step {
             check_properties();
             subject = 0; vote = 0; servers = 0; index = 0; other = 0; votes = 0; found = 0;
-            tally = 0; choice = 0; is_abort = false
+            tally = 0; choice = 0; stopped_servers = 0; is_abort = false
         }
     }
     od
