@@ -53,3 +53,19 @@ Servers at first also pinged a backup that they suspected, and two tests of `tes
 In 200 simulated networks of 5 to 10 servers with random cuts outside a connected quorum, a peer of that quorum reported `no_quorum` in 11 before, and in 2 after.
 Those two are lasting, and were so before: the peer's root and both backups count no quorum, and the root that does is unreachable or ranks earlier. A server takes no count
 from a backup's own tree, since an old count could then circulate. That is left.
+
+## After a restart of all servers
+
+**Symptom.** For up to 10 s, a ready server reported `no_quorum`, and `gateway publish` refused to sign.
+
+**Wrong guess.** A heartbeat count from before the confirmations was blamed. The one log of the failure has another reason: "too few of the reachable peers can vouch
+for their disks (restarted: 2)". Neither 15 staggered restarts of real servers nor 120 simulated ones with proven disks showed it. With unproven disks, 11 of 360 simulated networks did, from four causes:
+
+| cause | fix |
+| --- | --- |
+| The root read the reason of the last failed poll only when a heartbeat arrived, and passed it down only with its replies. | It checks a pending reason at each timeout check, and the end of one goes down at once. |
+| A peer kept a count from its first seconds, such as 1, until a reply had another. | Its proof of freshness is newer evidence of a quorum, and discards every denial, as a decision does. |
+| A root missed a started peer until that peer's first heartbeat, at a random time within 10 s. | A peer sends one when it gets its proof. That is one message for each start. |
+| A denial counted once any reply repeated it, also one that was already in transit. | It counts 2 s after the first. |
+
+None of those 360 networks has a false report now. **Test:** `test_no_ready_peer_denies_the_quorum_after_a_restart_of_all` in `tests/simulation/test_status.py`.

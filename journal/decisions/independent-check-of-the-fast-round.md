@@ -120,4 +120,4 @@ Both wrong answers are fixed in the phone's code: [vote-571](../bugs/vote-571-ph
 The fixes' author ran each of the two directed scripts once, and both passed. The random runs were not repeated; the servers' code is unchanged.
 
 The full suite then showed two races. A ready phone served the status of a gateway that was still catching up; it now asks the next one. And `gateway publish` refused right after a
-restart of all servers, since a ready server still reported `no_quorum`, probably from a heartbeat count that predated the confirmations. That is a known issue, and the test of stored networks waits for it to pass.
+restart of all servers, since a ready server still reported `no_quorum`, probably from a heartbeat count that predated the confirmations. That guess was [partly wrong](../bugs/hang-41-heartbeats-of-two-roots.md#after-a-restart-of-all-servers).

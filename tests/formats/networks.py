@@ -185,8 +185,6 @@ def run_network(directory, indices, has_phones=False):
                 run_command("gateway", "init", directory)
             network.start_peers(indices)
             if is_upgrade:
-                client = network.create_client(indices[0])
-                wait_until(lambda: client.get_status().cause != "no_quorum")
                 run_command("gateway", "publish", directory, network.get_peer_directory(indices[0]))
             yield network
         finally:

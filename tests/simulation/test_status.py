@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.messages.dispersal import CellView
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.simulation.scenario import build_member
@@ -179,6 +180,33 @@ def test_untrusted_quorum_is_reported_before_the_first_vote(server_count, is_sil
     assert {cause for cause, _ in collect_views(simulation, ready)} == {
         "waiting_for_intermittent_peers"
     }
+
+
+@pytest.mark.parametrize(
+    ("server_count", "outbound_only_count", "gap_seconds"),
+    [(3, 0, 4), (5, 0, 5), (4, 3, 0.2), (12, 0, 2)],
+)
+@pytest.mark.parametrize("seed", range(6))
+def test_no_ready_peer_denies_the_quorum_after_a_restart_of_all(
+    seed, server_count, outbound_only_count, gap_seconds
+):
+    simulation = start_fleet(server_count, outbound_only_count)
+    peers = list(simulation.nodes)
+    simulation.stop_peers(peers)
+    Random(seed).shuffle(peers)
+
+    def check_statuses(seconds):
+        for _ in range(round(seconds / 0.05)):
+            simulation.scheduler.advance_time(0.05)
+            statuses = [get_status(simulation, peer) for peer in list_running_peers(simulation)]
+            assert not {s.cause for s in statuses if s.state == "ready"} - {"waiting_for_votes"}
+
+    for peer in peers:
+        simulation.nodes[peer].storage.origin = DiskOrigin.UNVERIFIED
+        simulation.start_peers([peer])
+        check_statuses(gap_seconds)
+    check_statuses(15)
+    assert all(map(simulation.is_caught_up, peers))
 
 
 def test_proposer_shows_the_votes_before_it_announces_them():

@@ -123,8 +123,7 @@ class Inbox:
     def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         attempt = self._sequence.attempt
         is_voting = attempt is not None and attempt.is_voting
-        explain_quorum = attempt.explain_quorum if attempt else lambda: ""
-        self._heartbeats.handle_heartbeat(sender, heartbeat, is_voting, explain_quorum)
+        self._heartbeats.handle_heartbeat(sender, heartbeat, is_voting)
 
     def _handle_heartbeat_reply(self, sender: int, reply: HeartbeatReply) -> None:
         self._heartbeats.handle_reply(sender, reply)
@@ -138,7 +137,10 @@ class Inbox:
             self._catch_up.handle_request(sender, request)
 
     def _handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
+        had_proof = self._freshness.has_proof
         self._freshness.handle_freshness_reply(reply)
+        if self._freshness.has_proof and not had_proof:
+            self._heartbeats.handle_quorum_proof()
         self._finality.handle_freshness_reply(reply)
         self._forwarder.handle_reply(reply)
 

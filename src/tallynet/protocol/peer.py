@@ -179,7 +179,13 @@ class Peer:
         )
         self._membership = MembershipAgent(environment, detector, verifier, history)
         self._meter = UplinkMeter(environment, detector, random, history)
-        self._heartbeats = Heartbeats(environment, detector, random, history)
+        self._heartbeats = Heartbeats(
+            environment,
+            detector,
+            random,
+            history,
+            lambda: "" if self._attempt is None else self._attempt.explain_quorum(),
+        )
         self._repair = Repair(
             environment,
             detector,

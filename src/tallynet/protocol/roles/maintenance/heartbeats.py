@@ -68,6 +68,7 @@ class _ServedNode:
     needs_backups: bool = False  # according to `server`
     server_view: tuple[int, PeerSet] | None = None  # its count, and the unreachable peers
     is_quorum_denied: bool = False  # by the last reply of `server`, whatever a backup counts
+    denial_time: float = -math.inf  # from then a denial counts; the backups answer first
     backups: list[int] = field(default_factory=list)  # that have been sent the last heartbeat
     backup_views: dict[int, _BackupView] = field(default_factory=dict)
     # By child node, then by sender.
@@ -76,8 +77,14 @@ class _ServedNode:
 
 class Heartbeats:
     def __init__(
-        self, environment: Environment, detector: FailureDetector, random: Random, history: History
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        random: Random,
+        history: History,
+        explain_quorum: Callable[[], str],
     ) -> None:
+        """The root passes the result of `explain_quorum` down the tree."""
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._identity = environment.identity
@@ -85,6 +92,7 @@ class Heartbeats:
         self._detector = detector
         self._random = random
         self._history = history
+        self._explain_quorum = explain_quorum
         self._own: _ServedNode | None = None  # None while this peer is not registered
         self._nodes: dict[int, _ServedNode] = {}
         self._is_server_missing, self._server_check_time = False, -math.inf  # of the root's tree
@@ -141,10 +149,24 @@ class Heartbeats:
     def handle_new_height(self) -> None:
         self._start_height(len(self._history.epoch.layout.reachable))
 
-    def handle_heartbeat(
-        self, sender: int, heartbeat: Heartbeat, is_voting: bool, explain_quorum: Callable[[], str]
-    ) -> None:
-        """The root passes the result of `explain_quorum` down the tree."""
+    def handle_quorum_proof(self) -> None:
+        """A poll has just reached a quorum, so any denial that this peer knows is outdated.
+
+        Its parent may still miss this peer, and gets a heartbeat at once.
+        """
+        if any(
+            served.quorum_reason
+            or served.is_quorum_denied
+            or self._is_below_quorum(served.fleet_count)
+            for served in self._nodes.values()
+        ):
+            self._start_height(fleet_count=None)
+        if (own := self._own) is not None:
+            send_time = own.send_time
+            self._send_heartbeat(own, self._find_server(own))
+            own.send_time = send_time  # its random phase spreads the heartbeats of the fleet
+
+    def handle_heartbeat(self, sender: int, heartbeat: Heartbeat, is_voting: bool) -> None:
         epoch, now = self._history.epoch, self._clock.now
         reply = HeartbeatReply(epoch.height, heartbeat.node, fleet_count=None)
         if heartbeat.height == epoch.height and sender in epoch.registry.members:
@@ -164,7 +186,7 @@ class Heartbeats:
             # A count takes a step for each child, so an unchanged report rarely causes one.
             is_changed = previous is None or previous.positions != heartbeat.reachable
             if is_changed or now >= served.count_time + self._timing.retry_delay_seconds:
-                self._update_count(served, explain_quorum)
+                self._update_count(served)
             reply = self._build_reply(served, heartbeat.node, sender, heartbeat.is_backup)
         self._outbox.send_message(sender, replace(reply, is_voting=is_voting))
 
@@ -178,16 +200,18 @@ class Heartbeats:
             self._clock.schedule_check(self._clock.now)  # cancels the wake-up for that deadline
         if reply.height != self._history.height or reply.fleet_count is None:
             return
+        quorum_reason = served.quorum_reason
         if sender == served.server:
             was_denied = served.is_quorum_denied
             served.is_quorum_denied = self._is_below_quorum(reply.fleet_count)
             if served.is_quorum_denied and not was_denied:
-                # The backups answer first. The denial counts once the next reply repeats it.
                 self._send_copies(served)
-                served.send_time = self._clock.now + self._timing.retry_delay_seconds
+                served.denial_time = self._clock.now + self._timing.retry_delay_seconds
+            if served.is_quorum_denied and self._clock.now < served.denial_time:
+                served.send_time = min(served.send_time, served.denial_time)
                 return
             served.server_view = (reply.fleet_count, reply.unreachable)
-            served.needs_backups, served.quorum_reason = reply.needs_backups, reply.quorum_reason
+            served.needs_backups, quorum_reason = reply.needs_backups, reply.quorum_reason
         elif sender in served.backups or reply.needs_backups:
             expiry = self._clock.now + self._timing.failover_timeout_seconds
             served.backup_views[sender] = _BackupView(
@@ -197,7 +221,7 @@ class Heartbeats:
                 self._send_copies(served)
         else:
             return
-        self._merge_counts(served)
+        self._merge_counts(served, quorum_reason)
 
     def check_timeouts(self) -> None:
         for served in list(self._nodes.values()):
@@ -205,18 +229,23 @@ class Heartbeats:
                 del self._nodes[served.node]
             elif served.node != ROOT_NODE:
                 self._check_server(served)
-            elif (
-                self._clock.now >= served.send_time
-                and self._is_primary_root()
-                and (self._is_below_quorum(served.fleet_count) or self._is_quorum_expiring(served))
-            ):
-                self._request_copies(served)
+            else:
+                self._check_root(served)
 
-    def _update_count(self, served: _ServedNode, explain_quorum: Callable[[], str]) -> None:
+    def _check_root(self, root: _ServedNode) -> None:
+        if root.quorum_reason and not self._explain_quorum():  # a later poll has had a quorum
+            self._count_as_root(root)
+        if (
+            self._clock.now >= root.send_time
+            and self._is_primary_root()
+            and (self._is_below_quorum(root.fleet_count) or self._is_quorum_expiring(root))
+        ):
+            self._request_copies(root)
+
+    def _update_count(self, served: _ServedNode) -> None:
         served.count_time = now = self._clock.now
         if served.node == ROOT_NODE:
             self._count_as_root(served)
-            served.quorum_reason = explain_quorum()
         elif served.sent_count not in (None, self._count_subtree(served)):
             served.send_time = min(served.send_time, now + self._timing.retry_delay_seconds)
             self._clock.schedule_check(served.send_time)
@@ -362,7 +391,7 @@ class Heartbeats:
             self._detector.send_ping(self._random.choice(skipped))
         return backups
 
-    def _merge_counts(self, served: _ServedNode) -> None:
+    def _merge_counts(self, served: _ServedNode, quorum_reason: str) -> None:
         """Adopt the server's count, unless only a backup has found a quorum."""
         if served.server_view is None:
             return
@@ -375,7 +404,7 @@ class Heartbeats:
                 and not self._is_below_quorum(backup_count)
             ):
                 count, unreachable = backup_count, NO_PEERS
-        self._set_fleet_count(served, count, unreachable)
+        self._set_fleet_count(served, count, unreachable, quorum_reason)
 
     def _build_reply(
         self, served: _ServedNode, child: int, recipient: int, is_backup: bool
@@ -438,13 +467,17 @@ class Heartbeats:
         if self._is_below_quorum(count):
             missing = self._history.epoch.registry.acceptors - self._find_reachable_peers(served)
             unreachable = PeerSet.from_indices(itertools.islice(missing, MAX_NAMED_PEER_COUNT))
-        self._set_fleet_count(served, count, unreachable)
+        quorum_reason = self._explain_quorum() if served.node == ROOT_NODE else ""
+        self._set_fleet_count(served, count, unreachable, quorum_reason)
 
-    def _set_fleet_count(self, served: _ServedNode, count: int, unreachable: PeerSet) -> None:
-        """A change travels down with the next replies, or at once if it crosses the quorum."""
+    def _set_fleet_count(
+        self, served: _ServedNode, count: int | None, unreachable: PeerSet, quorum_reason: str
+    ) -> None:
+        """A change goes down with the next replies, or at once if the quorum is lost or back."""
         was_below_quorum, served.fleet_count = self._is_below_quorum(served.fleet_count), count
-        served.unreachable = unreachable
-        if was_below_quorum != self._is_below_quorum(count):
+        is_trusted_again = served.quorum_reason and not quorum_reason
+        served.unreachable, served.quorum_reason = unreachable, quorum_reason
+        if is_trusted_again or was_below_quorum != self._is_below_quorum(count):
             self._outbox.notify_progress()
             for child in served.reports:
                 for sender, report in self._list_reports(served, child).items():
