@@ -1,6 +1,6 @@
 # hang-400: with partial links, the fold of a recovered batch never ends
 
-It is fixed; the last section is open.
+It is fixed.
 
 ## Found
 
@@ -45,8 +45,17 @@ The status said that too few peers could vouch for their disks. It now names the
 Seed 2500329 on `cd69f93` waits in the same state, for four of six remaining servers, of which two are stopped. But there a fourth one runs: peer 6 stays at height 4 of 8 for
 300 s, and reports that it reaches nobody. Why it does not catch up was not traced, and may be a separate bug. Both seeds run differently since later changes.
 
-## Still open: a connected quorum with few servers
+## A connected quorum with few servers
 
 In `test_voters_leave_a_server_that_receives_only_small_packets_and_has_no_quorum`, the quorum has 2 of the 6 servers. If an abort comes after a vote is admitted, that vote is recovered, and the `Final` waits
-for a sum that needs 4 servers. The test's seed passes, but has failed on several commits, and 1 of 12 seeds stalls today (`start_network(seed=3)`). A running voter could vote again instead of being
-recovered; that changes the ledger's rules, and was not tried.
+for a sum that needs 4 servers. The test passed by luck: one more heartbeat at each start made its seed and 1 of 5 others stall.
+
+**Fix.** It needed no new rule for acceptors, only two choices of the proposer:
+
+- While its poll reaches no majority of the servers, it recovers no vote of a voter that answers, until the cells have closed without it. That voter sends the vote again anyway.
+- If the majority is lost after a recovery, and all voters of the recovered batches answer, an abort releases those batches after 30 s. It does so once in a round, since a voter that has lost its disk would cause a loop.
+
+Leaving out the recovery of running voters in every case would save a checkpoint and a fold after most aborts. It was not tried: such a vote has fewer copies until it is admitted again.
+The wait remains for a recovered vote whose voter is offline; that is the documented limit.
+
+**Tests.** That test now runs three seeds, and 24 of 24 pass. `test_recovered_vote_of_a_running_voter_needs_no_majority_of_the_servers` in `tests/simulation/test_unstored_votes.py` covers the abort.

@@ -31,7 +31,8 @@ def test_abort_gives_other_holders_to_the_voters_that_the_quorum_needs():
     assert len(list_abort_reasons(simulation)) <= 2
 
 
-def test_voters_leave_a_server_that_receives_only_small_packets_and_has_no_quorum():
+@pytest.mark.parametrize("seed", [0, 3, 5])
+def test_voters_leave_a_server_that_receives_only_small_packets_and_has_no_quorum(seed):
     servers, core = (0, 1, 2, 3, 4, 8), [1, 3, 5, 6, 7, 10, 11, 12]
     rates = [0, 20_000, 0, 0, 20_000, 256, 20_000, 20_000, 1_000, 20_000, 1_000, 256, 0]
     members = [
@@ -39,7 +40,12 @@ def test_voters_leave_a_server_that_receives_only_small_packets_and_has_no_quoru
         for index, rate in enumerate(rates)
     ]
     simulation = start_network(
-        members, FIXED_RATES, holders_per_cell=2, relay_fanout=3, straggler_timeout_seconds=3.0
+        members,
+        FIXED_RATES,
+        seed,
+        holders_per_cell=2,
+        relay_fanout=3,
+        straggler_timeout_seconds=3.0,
     )
     peers = range(len(members))
     for _ in range(3):

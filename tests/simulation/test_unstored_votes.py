@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.protocol.messages.tallying import FragmentsReply
@@ -21,6 +22,7 @@ from tests.simulation.support import (
     run_round,
     start_network,
     start_peers,
+    submit_votes,
 )
 
 
@@ -129,3 +131,20 @@ def test_old_holders_stop_during_the_fold_of_a_larger_network(
         lose_disks(simulation, [holder])
         wait_for_shares(simulation, TIMEOUT_SECONDS)
     assert voter in run_round(simulation, servers).counted
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_recovered_vote_of_a_running_voter_needs_no_majority_of_the_servers(seed):
+    members = [build_member(index, accepts_inbound=index < 5) for index in range(15)]
+    simulation = start_network(members, seed=seed)
+    admit_votes(simulation, [14])
+    simulation.stop_peers([14])
+    simulation.network.lost_types.add(StoreBlob)
+    recover_batch(simulation)
+    start_peers(simulation, [14])
+    simulation.stop_peers(range(2, 5))
+    simulation.network.lost_types.clear()
+    submit_votes(simulation, [0, 1, *range(5, 14)])
+
+    assert 14 in simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted
+    assert simulation.count_marks()[Mark.ABORTED_FOR_UNSTORED_RECOVERY]

@@ -35,6 +35,12 @@ def get_writing_keepers(history: History) -> Keepers:
     return build_keepers(get_remaining_servers(history), compute_tolerated_loss(epoch.registry))
 
 
+def has_server_majority(history: History, peers: PeerSet) -> bool:
+    """Without one, `peers` may be unable to store the sum of a recovered batch."""
+    servers = get_remaining_servers(history)
+    return 2 * len(servers & peers) > len(servers)
+
+
 def are_receipts_reliable(history: History, restarted: PeerSet) -> bool:
     """Return whether the blobs that were confirmed at this height may replace their votes.
 

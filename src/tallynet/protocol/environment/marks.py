@@ -62,6 +62,7 @@ class Mark(enum.Enum):
     ABORTED_FOR_LOST_VOTE = enum.auto()
     ABORTED_FOR_TALLY_TIMEOUT = enum.auto()
     ABORTED_FOR_LOST_SUM = enum.auto()
+    ABORTED_FOR_UNSTORED_RECOVERY = enum.auto()
     ABORTED_FOR_LOST_LABELS = enum.auto()
     CHECKPOINT_FOR_MEMBERSHIP = enum.auto()
     CHECKPOINT_FOR_RENEWAL = enum.auto()

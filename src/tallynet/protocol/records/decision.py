@@ -52,6 +52,7 @@ class AbortCause(enum.IntEnum):
     RECOVERY = 4
     LOST_LABELS = 5
     LOST_SUM = 6
+    UNSTORED_RECOVERY = 7
 
 
 class Abort(Struct, frozen=True, array_like=True, tag=2):

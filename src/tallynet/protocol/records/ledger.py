@@ -55,7 +55,11 @@ class Ledger:
     @property
     def has_recovered_batch(self) -> bool:
         """Such a batch may have a single copy, so no `Final` is valid until a sum has it."""
-        return any(batch.is_recovered for batch in self.batches)
+        return bool(self.recovered_batches)
+
+    @property
+    def recovered_batches(self) -> tuple[Batch, ...]:
+        return tuple(batch for batch in self.batches if batch.is_recovered)
 
     def find_batch_voters(self, height: int) -> PeerSet:
         voters = (batch.voters for batch in self.batches if batch.height == height)

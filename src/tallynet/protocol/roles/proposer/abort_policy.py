@@ -5,6 +5,7 @@ import math
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.current_keepers import has_server_majority
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
@@ -25,6 +26,7 @@ _MARKS = {
     AbortCause.TALLY_TIMEOUT: Mark.ABORTED_FOR_TALLY_TIMEOUT,
     AbortCause.LOST_LABELS: Mark.ABORTED_FOR_LOST_LABELS,
     AbortCause.LOST_SUM: Mark.ABORTED_FOR_LOST_SUM,
+    AbortCause.UNSTORED_RECOVERY: Mark.ABORTED_FOR_UNSTORED_RECOVERY,
 }
 _LOSS_KINDS = {AbortCause.LOST_VOTES: LossKind.VOTES, AbortCause.LOST_SUM: LossKind.SUM}
 
@@ -77,6 +79,9 @@ class AbortPolicy:
         if fleet.reachable <= fleet.evidence.lacking_reference:
             reason = "no reachable peer has the labels that the votes are coded against"
             return Abort(reason, AbortCause.LOST_LABELS)
+        if self._can_replace_recovery(fleet.reachable):
+            reason = "too few servers are reachable to store recovered votes, whose voters run"
+            return Abort(reason, AbortCause.UNSTORED_RECOVERY)
         return self._supervisor.find_abort_cause()
 
     def confirm_abort(self, abort: Abort, fleet: FleetState) -> None:
@@ -90,6 +95,8 @@ class AbortPolicy:
         # A cell's report lags behind a heal, but then some leader reports returned voters.
         elif abort.cause is AbortCause.BLOCKED_CELL and not self._supervisor.returned_count:
             timeout /= 2
+        elif abort.cause is AbortCause.UNSTORED_RECOVERY:
+            timeout = self._timing.failover_timeout_seconds
         elif abort.cause is AbortCause.LOST_LABELS:  # each running phone has connected by then
             timeout = 2 * self._timing.heartbeat_interval_seconds
         is_due = self._polls.check_timeout(fleet.reachable, timeout)
@@ -114,6 +121,22 @@ class AbortPolicy:
             self._confirmed, self._history, ledger, closed, self._losses, reachable
         )
         return replace(abort, drops_sum=abort.drops_sum and ledger.sum == self._epoch.ledger.sum)
+
+    def _can_replace_recovery(self, reachable: PeerSet) -> bool:
+        """Return whether the round waits only to store votes that their voters can send again.
+
+        It is tried once in a round, since a voter that has lost its disk sends nothing.
+        """
+        epoch, batches = self._epoch, self._epoch.ledger.recovered_batches
+        if not (batches and self._supervisor.awaits_storage):
+            return False
+        outcomes = (self._history.get_decision(height).outcome for height in epoch.aborted_heights)
+        causes = (outcome.cause for outcome in outcomes if isinstance(outcome, Abort))
+        return (
+            all(batch.voters <= reachable for batch in batches)
+            and not has_server_majority(self._history, reachable)
+            and AbortCause.UNSTORED_RECOVERY not in causes
+        )
 
     def _compute_split_timeout(self) -> float:
         """The layout's servers are running, and only outbound-only peers link them to this one.

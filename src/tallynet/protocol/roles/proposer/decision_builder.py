@@ -4,8 +4,9 @@ from msgspec.structs import replace
 
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Prepare
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
+from tallynet.protocol.chain.current_keepers import has_server_majority
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.order_checks import judge_orders
 from tallynet.protocol.chain.released_votes import ReleasedVotes
@@ -31,7 +32,7 @@ from tallynet.protocol.roles.proposer.inventory_scan import InventoryScan
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
-from tallynet.protocol.roles.proposer.supervisor import Supervisor
+from tallynet.protocol.roles.proposer.supervisor import Phase, Supervisor
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.membership.removal_policy import FleetState, collect_indices
 from tallynet.protocol.services.tallying.fold_driver import FoldDriver
@@ -205,9 +206,17 @@ class DecisionBuilder:
             return False
         return bool(self._silent & self._supervisor.reachable & self._epoch.registry.servers)
 
-    def _has_recoverable_votes(self) -> bool:
+    def _has_recoverable_votes(self, excluded: PeerSet = NO_PEERS) -> bool:
         voters = self._released.find_recoverable_voters(self._evidence.inventory)
-        return bool(voters - self._supervisor.admitted)
+        return bool(voters - self._supervisor.admitted - excluded)
+
+    def _find_resubmitting_voters(self, reachable: PeerSet) -> PeerSet:
+        """Return those whose recovery waits until the cells have closed without their votes.
+
+        A running voter sends its vote again, which then needs no sum on a majority of the servers.
+        """
+        is_closed = self._supervisor.phase is Phase.TALLYING
+        return NO_PEERS if is_closed or has_server_majority(self._history, reachable) else reachable
 
     def _list_lost_rounds(self) -> tuple[int, ...]:
         history, heights = self._history, self._supervisor.losses.list_lost_heights()
@@ -218,15 +227,16 @@ class DecisionBuilder:
         if self._aborts.is_confirmed:
             return self._aborts.build_abort(ledger, fleet.reachable)
         servers = self._returned.peers | (self._prover.wiped & self._epoch.registry.servers)
+        resubmitting = self._find_resubmitting_voters(fleet.reachable)
         if (checkpoint := self._supervisor.build_checkpoint(servers)) is not None:
             recovered = self._released.build_batches(
-                fleet.evidence.inventory, checkpoint.batch.voters
+                fleet.evidence.inventory, checkpoint.batch.voters | resubmitting
             )
             return replace(checkpoint, recovered=recovered)
         if (abort := self._aborts.find_abort(fleet)) is not None:
             self._aborts.confirm_abort(abort, fleet)
         else:
-            self._checkpoints.check_causes(fleet, self._has_recoverable_votes())
+            self._checkpoints.check_causes(fleet, self._has_recoverable_votes(resubmitting))
         return None
 
     def _restrict_to_layout(self, responders: PeerSet) -> PeerSet:

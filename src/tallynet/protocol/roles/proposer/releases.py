@@ -39,6 +39,8 @@ def plan_releases(
         cells[loss.height] |= PeerSet.from_indices([loss.cell_index])
         if loss.voter is not None and _is_unreadable(history, ledger, loss, reachable):
             abandoned[loss.height] |= PeerSet.from_indices([loss.voter])
+    for batch in ledger.recovered_batches if abort.cause is AbortCause.UNSTORED_RECOVERY else ():
+        cells[batch.height] |= PeerSet.from_indices(batch.closed_set_checksums)
     for index in closed.nonempty_cells:  # its count would cause the next abort
         cell = epoch.layout.cells[index]
         if len(cell.rule.members & reachable) < cell.slice_count:
