@@ -2,17 +2,19 @@
 
 import pytest
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.attempt_sequence import AttemptSequence
 from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.replication import ledger_checks
 from tallynet.protocol.roles.holder.inventory_reporter import InventoryReporter
 from tallynet.protocol.roles.proposer.decision_builder import DecisionBuilder
-from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
+from tallynet.protocol.services.tallying import ledger_sums
 from tallynet.simulation.runner import run_seed
 from tallynet.simulation.scenario import FIRST_CHURN_SEED, build_member
 from tallynet.simulation.violation import ViolationError
-from tests.simulation.patches import Patch, apply_patches
+from tests.simulation import mistakes
+from tests.simulation.fault_points import FaultPoint, inject_faults
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -27,35 +29,28 @@ from tests.simulation.support import (
 SEEDS = range(FIRST_CHURN_SEED, FIRST_CHURN_SEED + 16)
 MAX_RUN_COUNT = 40
 
-# By name: a part of the expected violation, and the patches. They also remove the acceptors' guard.
+# By name: a part of the expected violation, and its points. Some remove the acceptors' guard.
 MISTAKES = {
     "recovery_ignores_the_batch_of_its_own_decision": (
         "ledger_disjoint",
         [
-            Patch(ReleasedVotes.build_batches, "(inventory) - excluded)", "(inventory))"),
-            Patch(ledger_checks._remove_voters, "if not batch.voters <= unlisted:", "if False:"),
+            FaultPoint(
+                ReleasedVotes,
+                "build_batches",
+                lambda original, votes, inventory, _: original(votes, inventory, NO_PEERS),
+            ),
+            FaultPoint(
+                ledger_checks, "_remove_voters", lambda _, unlisted, batch: unlisted - batch.voters
+            ),
         ],
     ),
     "inventory_of_an_earlier_height_is_reused": (
         "omits the vote",
-        [
-            Patch(
-                InventoryReporter.build_window,
-                "[0] != epoch.height or",
-                "[0] < epoch.round_height or",
-            )
-        ],
+        [FaultPoint(InventoryReporter, "build_window", mistakes.reuse_inventory_of_round)],
     ),
     "sum_that_the_last_decision_does_not_name_is_deleted": (
         "ledger_deletion",
-        [
-            Patch(
-                AttemptSequence.apply_decisions,
-                "self._freshness.handle_decisions(decisions)",
-                "self._freshness.handle_decisions(decisions); decisions[-1].stored or"
-                " self._blobs.store.delete_other_blobs(history.epoch.round_number, ())",
-            )
-        ],
+        [FaultPoint(AttemptSequence, "apply_decisions", mistakes.delete_unnamed_sums)],
     ),
 }
 
@@ -68,15 +63,15 @@ def test_seed_violates_nothing(seed):
 
 @pytest.mark.parametrize("name", MISTAKES)
 def test_seeded_mistake_is_caught(name):
-    expected_text, patches = MISTAKES[name]
-    with apply_patches(patches):
+    expected_text, points = MISTAKES[name]
+    with inject_faults(points):
         for seed in range(FIRST_CHURN_SEED, FIRST_CHURN_SEED + MAX_RUN_COUNT):
             if (failure := run_seed(seed).failure) is not None and expected_text in failure.detail:
                 break
         else:
             pytest.fail(f"none of {MAX_RUN_COUNT} seeds reports {expected_text!r}")
 
-    assert run_seed(seed).failure is None  # the patch is the cause
+    assert run_seed(seed).failure is None  # the mistake is the cause
 
 
 def release_a_batch_during_its_fold():
@@ -98,8 +93,8 @@ def release_a_batch_during_its_fold():
 def test_sum_from_before_an_abort_is_caught():
     """Too few seeds expose this mistake."""
     release_a_batch_during_its_fold()
-    patch = Patch(LedgerSums.demand_tally, "ledger.attempt, start, stop)", "1, start, stop)")
-    with apply_patches([patch]), pytest.raises(ViolationError, match="ledger_sum"):
+    point = FaultPoint(ledger_sums, "_Key", mistakes.keep_sums_across_aborts)
+    with inject_faults([point]), pytest.raises(ViolationError, match="ledger_sum"):
         release_a_batch_during_its_fold()
 
 
@@ -117,11 +112,11 @@ def finish_a_round_while_no_sum_can_be_stored():
 
 
 def test_final_before_the_sum_of_its_recovered_votes_is_caught():
-    """Too few seeds expose this mistake. The second patch removes the acceptors' guard."""
+    """Too few seeds expose this mistake. The second point removes the acceptors' guard."""
     finish_a_round_while_no_sum_can_be_stored()
-    patches = [
-        Patch(DecisionBuilder._is_recovery_complete, "ledger.has_recovered_batch or", ""),
-        Patch(ledger_checks.check_ledger_changes, "ledger.has_recovered_batch:", "False:"),
+    points = [
+        FaultPoint(DecisionBuilder, "_is_recovery_complete", mistakes.ignore_recovered_batch),
+        FaultPoint(ledger_checks, "record_sums", mistakes.hide_recovered_batch),
     ]
-    with apply_patches(patches), pytest.raises(ViolationError, match="no stored sum has the rec"):
+    with inject_faults(points), pytest.raises(ViolationError, match="no stored sum has the rec"):
         finish_a_round_while_no_sum_can_be_stored()

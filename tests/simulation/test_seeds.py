@@ -14,7 +14,7 @@ from tallynet.simulation.scenario import (
     _generate_scenario_without_handover,
     generate_scenario,
 )
-from tests.simulation.patches import apply_patches
+from tests.simulation.fault_points import inject_faults
 from tests.simulation.seeded_bugs import SEEDED_BUGS
 from tests.simulation.seeds import SEEDS, is_affordable
 
@@ -129,7 +129,7 @@ def test_command_runs_a_range_on_several_processes():
 
 
 def test_command_prints_a_failure_with_its_replay_command():
-    with apply_patches(SEEDED_BUGS["acceptor_replies_before_fsync"].patches):
+    with inject_faults(SEEDED_BUGS["acceptor_replies_before_fsync"].fault_points):
         result = CliRunner().invoke(run_simulations, ["--seed", "1"])
 
     assert result.exit_code == 1
