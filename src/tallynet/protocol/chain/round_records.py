@@ -9,7 +9,7 @@ from tallynet.protocol.records.decision import Abort
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.serialization import decode_value, encode_value
 
-_FINAL_TIME_KEY = Key(Table.CONFIRMATIONS, 1)
+_FINAL_TIME_KEY = Key(Table.CONFIRMATIONS, 2)  # formats 4 to 6 have another row at number 1
 
 
 class RoundSpan(NamedTuple):
