@@ -24,6 +24,7 @@ from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import (
     Attendance,
     ErrorBody,
+    FleetVersions,
     MemberList,
     MembershipRequest,
     RecoveryRequest,
@@ -314,6 +315,11 @@ class Client:
         """Return the settings of a round, by default the open one, and the orders on them."""
         decode = msgspec.json.Decoder(RoundSettings).decode
         return self._fetch_result("/v1/settings", decode, round=round_number)
+
+    def get_versions(self, timeout: float = 30.0) -> FleetVersions:
+        """Return the cluster version, and which always-on peers speak the next one."""
+        decode = msgspec.json.Decoder(FleetVersions).decode
+        return self._fetch_result("/v1/versions", decode, timeout=timeout)
 
     def get_members(self) -> MemberList:
         """Return the registered peers, each with the last round that counts its vote."""

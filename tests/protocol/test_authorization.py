@@ -47,11 +47,11 @@ TYPES_BY_ROLES = [
     (ENROLLED, "Decided HistoryPage"),  # the handshake admits only acceptors
     (SERVERS | {"unregistered"}, "Heartbeat"),  # of node 0
     (REGISTERED, "ChangeRequest FreshnessRequest AttendanceRequest TunneledMessage"),
-    (REGISTERED, "VoteIdsRequest"),
+    (REGISTERED, "VoteIdsRequest VersionsRequest"),
     (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
     (
         SERVERS,
-        "HeartbeatReply AttendanceReply CloseRequest RouteRefused"
+        "HeartbeatReply AttendanceReply VersionsReply CloseRequest RouteRefused"
         " PreVoteRequest PreVoteReply LeaderNotice LeaderTransfer"
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest IncrementRequest"

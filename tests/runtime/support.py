@@ -12,7 +12,7 @@ import uvloop
 from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.signatures import sign_change
-from tallynet.runtime.handshake import Authenticator
+from tallynet.runtime.handshake import SUPPORTED_VERSIONS, Authenticator
 from tallynet.runtime.keys import KeyPair, generate_operator_key, generate_peer_key
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.tasks import start_background_task
@@ -100,17 +100,22 @@ class Endpoint:
 
 
 async def start_endpoint(
-    network: Network, index: int, member=None, private_key=None, wire_version=1, **limits
+    network: Network,
+    index: int,
+    member=None,
+    private_key=None,
+    versions=SUPPORTED_VERSIONS,
+    **limits,
 ) -> Endpoint:
     endpoint = Endpoint({member.index: member for member in network.genesis.members})
     authenticator = Authenticator(
         network.genesis,
         member or network.genesis.members[index],
         private_key or network.private_keys[index],
-        wire_version,
         lambda: endpoint,
         network.sign_removal,
         lambda: Keyring.from_genesis(network.genesis),
+        versions=versions,
     )
 
     def record_failure(peer, is_refused):

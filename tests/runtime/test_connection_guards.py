@@ -51,7 +51,7 @@ async def send_until_closed(member, data):
 async def test_other_wire_version_is_refused_by_name(caplog):
     network = create_network(2)
     receiver = await start_endpoint(network, 0)
-    sender = await start_endpoint(network, 1, wire_version=2)
+    sender = await start_endpoint(network, 1, versions=range(2, 3))
     await assert_refused(sender, receiver, caplog, "wire version 2")
 
 

@@ -13,7 +13,7 @@ import msgspec
 import pytest
 
 from tallynet.protocol.interface import Table
-from tallynet.protocol.messages.frames import WIRE_VERSION, decode_messages, encode_messages
+from tallynet.protocol.messages.frames import decode_messages, encode_messages
 from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.runtime.database import DATABASE_NAME
 from tests.cluster.support import wait_until
@@ -186,7 +186,7 @@ def test_undecodable_frames_close_only_their_connection(prepare_network):
 
     @support.run_async
     async def send_frames():
-        sender = await support.start_endpoint(network, 2, wire_version=WIRE_VERSION)
+        sender = await support.start_endpoint(network, 2)
         for frame in (b"\xc1", b"\x91\x91\x7f", b"\xdd\xff\xff\xff\xff", b"\x91" * 100_000):
             sender.failures.clear()
             sender.transport.send_frame(0, frame)
@@ -227,7 +227,7 @@ def test_removed_peer_reports_its_removal_even_after_losing_its_disk(prepare_net
 
     @support.run_async
     async def check_silence():
-        sender = await support.start_endpoint(network, 2, wire_version=WIRE_VERSION)
+        sender = await support.start_endpoint(network, 2)
         sender.transport.send_frame(3, encode_messages([Ping(1, False)]))
         await support.wait_until(lambda: sender.transport.counters.handshakes)
         await asyncio.sleep(0.5)

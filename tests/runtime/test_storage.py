@@ -147,7 +147,7 @@ async def test_log_of_a_deleted_database_is_not_applied(tmp_path):
 
 def test_newer_format_version_is_refused_by_name(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(database, "DATABASE_FORMAT_VERSION", 99)
+        patch.setattr(database, "OLDEST_VERSION", 99)
         image = database.build_database_image(OWNER, WriteBatch({}, {}))
     (tmp_path / DATABASE_NAME).write_bytes(image)
     with pytest.raises(OperatorError, match="format version 99"):

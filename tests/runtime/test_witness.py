@@ -366,11 +366,11 @@ async def test_deleted_host_record_is_created_again_and_reveals_a_volume_rollbac
 )
 @run_async
 async def test_database_without_a_stamp_is_a_copy_if_its_last_decision_is_older(
-    peer_path, monkeypatch, age_ms, expected_origin
+    peer_path, age_ms, expected_origin
 ):
     """disk-52."""
-    monkeypatch.setattr("tallynet.runtime.storage.DATABASE_FORMAT_VERSION", 3)
     with open_database(peer_path / "state") as storage:
+        storage.format_version = 3
         birth_time_ms = read_file_identity(peer_path / "state/peer.sqlite").birth_time_ns // 10**6
         decision = Decision(
             1, b"", 0, 1, Bootstrap(), NO_PEERS, proposed_unix_ms=birth_time_ms - age_ms

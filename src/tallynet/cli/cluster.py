@@ -20,6 +20,7 @@ from tallynet.cli.options import (
 )
 from tallynet.cli.recover import recover_without_quorum
 from tallynet.cli.settings import add_setting_options
+from tallynet.cli.versions import print_versions, raise_cluster_version
 from tallynet.cluster import roster
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.export import export_cluster
@@ -32,7 +33,7 @@ from tallynet.cluster.roster_file import read_roster
 from tallynet.cluster.status import PeerReport, collect_cluster_status
 from tallynet.cluster.table import DEFAULT_ENCODING
 from tallynet.consensus.quorum import count_decision_quorum
-from tallynet.formatting import format_count
+from tallynet.formatting import format_count, format_peers
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.handover import format_ranges, merge_ranges
 from tallynet.protocol.records.registry import compute_share
@@ -52,6 +53,8 @@ def cluster() -> None:
 
 
 cluster.add_command(recover_without_quorum)
+cluster.add_command(print_versions)
+cluster.add_command(raise_cluster_version)
 
 
 @cluster.command("init")
@@ -222,7 +225,13 @@ def print_status(selection: Cluster, as_json: bool) -> None:
                 f"Peer {peer.index}: still copying round {round_number}, "
                 "or waiting for another server's share of it; replace no disk."
             )
-    _print_lost_rounds([peer.status for peer in status.peers if peer.status])
+    statuses = [peer.status for peer in status.peers if peer.status]
+    _print_lost_rounds(statuses)
+    if too_old := {index for item in statuses for index in item.too_old_peers}:
+        version = max(item.cluster_version for item in statuses)
+        click.echo(
+            f"The release on {format_peers(too_old)} is too old for cluster version {version}."
+        )
     state_counts = Counter(map(_describe_state, status.peers))
     click.echo(f"\nPeers: {', '.join(f'{n} {state}' for state, n in state_counts.most_common())}.")
     if status.accuracy:

@@ -4,6 +4,8 @@ import secrets
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tallynet.cluster.gateways import InitialGateways, add_signing_key, assign_gateway_ports
 from tallynet.cluster.ledger import Ledger, write_ledger
 from tallynet.cluster.manifest import (
@@ -20,6 +22,7 @@ from tallynet.cluster.space import GenesisWriter, require_space
 from tallynet.protocol.environment.disk_record import MAX_NAMED_ACCEPTOR_COUNT
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.protocol.records.key_order import KeyOrders
+from tallynet.protocol.versions import NEWEST_VERSION
 from tallynet.runtime.database import Owner
 from tallynet.runtime.directory import GENESIS_NAME, PeerConfig, write_peer_files
 from tallynet.runtime.files import PUBLIC_FILE_MODE, stage_directory, write_new_file
@@ -67,6 +70,7 @@ def create_cluster(
         ports = assign_gateway_ports(roster, gateway_port)
         members = tuple(map(add_signing_key, members, keys))
         gateways = InitialGateways(staging_path, members, keys, ports, settings)
+        settings = replace(settings, cluster_version=NEWEST_VERSION)
         genesis = Genesis(settings, operator_key.public_key, members, gateways.server_list)
         genesis_digest, genesis_writer = genesis.compute_digest(), GenesisWriter(genesis.encoded)
         (staging_path / PEERS_NAME).mkdir()

@@ -78,6 +78,7 @@ class PhoneRoutes:
             Route(Endpoint.GET_TALLY, self._get_tally),
             Route(Endpoint.GET_DECISION, self._get_decision),
             Route(Endpoint.GET_SETTINGS, self._pass_request),
+            Route(Endpoint.GET_VERSIONS, self._pass_request),
             Route(Endpoint.GET_MEMBERS, self._pass_request),
             Route(Endpoint.GET_ATTENDANCE, self._pass_request),
             Route(Endpoint.GET_GENESIS, self._get_genesis),

@@ -13,7 +13,6 @@ from tallynet.phone.interface import RefusedError
 from tallynet.phone.platform import CONNECT_TIMEOUT_SECONDS, ServerError
 from tallynet.phone.transport import select_source_address
 from tallynet.protocol.genesis import Member, Removal
-from tallynet.protocol.messages.frames import WIRE_VERSION
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import build_registry
 from tallynet.runtime.directory import PeerDirectory
@@ -61,7 +60,6 @@ class KeyRegistration:
             directory.genesis,
             directory.config.member,
             directory.private_key,
-            WIRE_VERSION,
             lambda: registry,
             Removal,
             lambda: self._keyring,
@@ -99,7 +97,7 @@ class KeyRegistration:
                 raise WireError("it has closed the connection")
             authenticator.check_preamble(preamble)
             message = reader.read(int.from_bytes(reader.read(LENGTH_BYTES)))
-        response, _ = authenticator.read_response(initiator, message)
+        response, _ = authenticator.read_response(initiator, server.index, preamble, message)
         orders = self._keyring.select_orders(response.key_orders)
         signed = (Signed.decode_record(o.server_list) for o in orders if o.action == "publish")
         lists = [item.content for item in self._keyring.server_lists]

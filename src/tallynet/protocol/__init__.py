@@ -19,5 +19,5 @@ service; they meet through messages, which dispatcher.py passes to their handler
 - interface: the values that the driver exchanges with `Peer`.
 - messages/: the wire format, one module for each subject.
 - placement/: who has which role, as a pure function of the registry.
-- records/, genesis, members, hashed_record: the values that are stored or hashed.
+- records/, genesis, members, hashed_record, versions: the values that are stored or hashed.
 """

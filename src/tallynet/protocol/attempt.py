@@ -59,6 +59,8 @@ from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.monitoring import (
     AttendanceReply,
     AttendanceRequest,
+    VersionsReply,
+    VersionsRequest,
 )
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.messages.reports import (
@@ -77,8 +79,8 @@ from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
-from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
 from tallynet.protocol.roles.maintenance.confirmation_exchange import ConfirmationExchange
+from tallynet.protocol.roles.maintenance.proposer_query import ProposerQuery
 from tallynet.protocol.roles.proposer.proposer import Proposer
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
@@ -228,7 +230,10 @@ class Attempt:
             services.folds,
             compute_tally_timeout(environment.identity.timing, history),
         )
-        self.attendance = AttendanceReader(environment, detector, epoch)
+        self.attendance = ProposerQuery[AttendanceReply](
+            environment, detector, epoch, AttendanceRequest
+        )
+        self.versions = ProposerQuery[VersionsReply](environment, detector, epoch, VersionsRequest)
         self._confirmations = ConfirmationExchange(
             environment,
             detector,
@@ -321,6 +326,8 @@ class Attempt:
             RelayReply: self.relay.handle_reply,
             AttendanceRequest: report_routing.handle_attendance_request,
             AttendanceReply: self.attendance.handle_reply,
+            VersionsRequest: self._proposer.handle_versions_request,
+            VersionsReply: self.versions.handle_reply,
             ConfirmationRequest: self._confirmations.handle_request,
             ConfirmationReply: self._confirmations.handle_reply,
         }

@@ -44,7 +44,7 @@ from tallynet.protocol.interface import (
     VoteResult,
     VoteState,
 )
-from tallynet.protocol.messages.monitoring import AttendanceReply
+from tallynet.protocol.messages.monitoring import AttendanceReply, VersionsReply
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
@@ -192,10 +192,16 @@ class ClientRequests:
         """Return the proposer's view of the open attempt, or None while it is being fetched."""
         self._clock.advance_time(now)
         attempt = self._get_attempt()
-        reply = None if attempt is None else attempt.attendance.fetch_attendance()
+        reply = None if attempt is None else attempt.attendance.fetch_reply()
         if reply is None or (participants := self._finality.unconfirmed_participants) is None:
             return reply
         return replace(reply, is_voting=True, admitted=participants)
+
+    def fetch_versions(self, now: float) -> VersionsReply | None:
+        """Return which releases the acceptors run, or None while the proposer is polling them."""
+        self._clock.advance_time(now)
+        attempt = self._get_attempt()
+        return None if attempt is None else attempt.versions.take_reply()
 
     def read_labels(self, round_number: int, now: float) -> Labels | None:
         """Return the labels of a final round, or None while they are being fetched."""

@@ -12,6 +12,7 @@ from tallynet.consensus.peer_set import MAX_PEER_INDEX, PeerIndex
 from tallynet.protocol.hashed_record import HashedRecord
 from tallynet.protocol.members import Member as Member
 from tallynet.protocol.members import PackedMembers
+from tallynet.protocol.versions import FIRST_CLUSTER_VERSION
 from tallynet.tally.accuracy import ACCURACY_PROBE_COUNT, MINIMUM_ACCURACY_CLASS_COUNT
 from tallynet.validation import check_field_ranges
 from tallynet.voter_protocol.statements import Task
@@ -61,6 +62,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     # A phone leaves the registry after this many final rounds without a vote, a late vote or a
     # confirmation, until it visits again. With 0, none does. See journal/decisions/expiry.md.
     expire_after_rounds: int = 10
+    cluster_version: int = FIRST_CLUSTER_VERSION  # see versions.py
 
     def __post_init__(self) -> None:
         limits = {
@@ -80,6 +82,7 @@ class Settings(Struct, frozen=True, kw_only=True):
             "target_participation_percent": (MINIMUM_QUORUM_PERCENT, 100),
             "target_timeout_seconds": (0, 7 * 86_400),
             "expire_after_rounds": (0, 1_000),
+            "cluster_version": (FIRST_CLUSTER_VERSION, 255),
         }
         if self.has_accuracy_probes:
             limits["class_count"] = (MINIMUM_ACCURACY_CLASS_COUNT, limits["class_count"][1])

@@ -20,6 +20,7 @@ from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History, compute_chain_tag
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.peer_versions import PeerVersions
 from tallynet.protocol.chain.transfer_gate import TransferGate
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.coordination.peer_services import PeerServices
@@ -221,6 +222,7 @@ class Peer:
             )
         )
         listed_vote = ListedVote(environment, disk, history, self._height_states, self._freshness)
+        self.versions = PeerVersions(environment, detector, history)
         services = PeerServices(
             environment,
             detector,
@@ -239,6 +241,7 @@ class Peer:
             self._forwarder,
             listed_vote,
             InventoryReporter(disk, random, history),
+            self.versions,
             self._meter.get_measured_uplink,
             self._get_history_source,
         )
@@ -327,6 +330,11 @@ class Peer:
         """A key that is not the registered one has a valid certificate for the index `peer`."""
         self._clock.advance_time(now)
         record_duplicate_index(self._disk, peer)
+
+    def handle_too_old_peer(self, peer: int, now: float) -> None:
+        """A handshake has shown that the release of `peer` does not speak the cluster version."""
+        self._clock.advance_time(now)
+        self.versions.record_too_old_peer(peer)
 
     def handle_write_done(self, now: float) -> None:
         self._clock.advance_time(now)
@@ -490,6 +498,11 @@ class Peer:
     def settings(self) -> Settings:
         """Those of the round after `last_final_round`."""
         return self.keyring.get_settings(self.last_final_round + 1)
+
+    @property
+    def cluster_version(self) -> int:
+        """That of the current height, which selects what this peer sends and stores."""
+        return self._history.epoch.settings.cluster_version
 
     @property
     def registry(self) -> Registry:

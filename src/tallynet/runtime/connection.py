@@ -124,7 +124,7 @@ class Connection(asyncio.Protocol):
         self._is_timeout_extended = False
         self._in_transit = FramesInTransit()
         self._progress_bytes = 0
-        self._has_preamble = False
+        self._remote_preamble = b""
         self._has_remote_closed = False
         self._has_ended = False
 
@@ -254,7 +254,7 @@ class Connection(asyncio.Protocol):
     def _consume_records(self, data: bytes) -> bytes:
         """Handle each complete record of `data`, and return the remaining bytes."""
         offset, size = 0, len(data)
-        if not self._has_preamble:
+        if not self._remote_preamble:
             if size < PREAMBLE_BYTES:
                 return data
             self._handle_preamble(data[:PREAMBLE_BYTES])
@@ -270,7 +270,7 @@ class Connection(asyncio.Protocol):
         return data[offset:]
 
     def _handle_preamble(self, preamble: bytes) -> None:
-        self._has_preamble = True
+        self._remote_preamble = preamble
         try:
             self._owner.authenticator.check_preamble(preamble)
         except WireError:
@@ -280,9 +280,12 @@ class Connection(asyncio.Protocol):
 
     def _handle_request(self, message: bytes) -> None:
         authenticator = self._owner.authenticator
-        self._responder, request = authenticator.read_request(message)
+        self._responder, request = authenticator.read_request(self._remote_preamble, message)
         self.remote_public_key = self._responder.remote_public_key
         if refusal := authenticator.find_refusal(request, self.remote_public_key):
+            self.refuse_request(refusal)
+        versions = (request.peer, self._remote_preamble, request.cluster_version)
+        if refusal := authenticator.find_version_refusal(*versions):
             self.refuse_request(refusal)
         self.peer, self.remote_link_id = request.peer, request.link_id
         self._handle_record = _reject_record
@@ -290,7 +293,9 @@ class Connection(asyncio.Protocol):
 
     def _handle_response(self, message: bytes) -> None:
         try:
-            response, ciphers = self._owner.authenticator.read_response(self._initiator, message)
+            response, ciphers = self._owner.authenticator.read_response(
+                self._initiator, self.peer, self._remote_preamble, message
+            )
         except ExcludedError as error:
             self._owner.handle_exclusion(error.exclusion)
             raise

@@ -13,12 +13,10 @@ from msgspec import Struct
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.interface import WriteBatch
+from tallynet.protocol.versions import NEWEST_VERSION, OLDEST_VERSION, ReleaseTooOldError
 
 DATABASE_NAME = "peer.sqlite"
 MINIMUM_SQLITE_VERSION = (3, 36)  # `serialize`; UPSERT needs 3.24
-# A database of an earlier format is read as it is. Every commit writes the header, so the version
-# rises in the same transaction as the first row that an earlier release could misread.
-DATABASE_FORMAT_VERSION = 7
 # The header is a row, not `PRAGMA user_version`, so that the checksum distinguishes a damaged
 # version number from a newer one. Every format version must keep this row readable.
 HEADER_KEY = (-1, 0, b"")
@@ -75,6 +73,8 @@ class Owner(NamedTuple):
 
 
 class Header(Struct, frozen=True):
+    # It follows the cluster version. An earlier format is read as it is. Every commit writes the
+    # header, so the version rises with the first row that an earlier release could misread.
     format_version: int
     owner: Owner
     row_count: int  # without the header row; it reveals a row that has disappeared
@@ -91,11 +91,8 @@ class Header(Struct, frozen=True):
 def decode_header(path: Path, content: bytes, owner: Owner) -> Header:
     """Raise `OperatorError` for the header of a later release, another peer or another network."""
     fields = msgspec.msgpack.decode(content)
-    if (version := fields["format_version"]) > DATABASE_FORMAT_VERSION:
-        raise OperatorError(
-            f"{path} has format version {version}; "
-            f"this release of tallynet reads up to {DATABASE_FORMAT_VERSION}"
-        )
+    if (version := fields["format_version"]) > NEWEST_VERSION:
+        raise ReleaseTooOldError(f"{path} has format", version)
     header = msgspec.convert(fields, Header)
     if header.owner != owner:
         raise OperatorError(
@@ -247,7 +244,7 @@ def build_database_image(owner: Owner, batch: WriteBatch) -> bytes:
     _require_sqlite_version()
     with contextlib.closing(sqlite3.connect(":memory:")) as connection:
         create_table(connection)
-        header = Header(DATABASE_FORMAT_VERSION, owner, len(batch.rows))
+        header = Header(OLDEST_VERSION, owner, len(batch.rows))
         commit_batch(connection.cursor(), batch, header)
         image = connection.serialize()
     # File format versions 2, 2 select WAL mode. An in-memory database cannot enter

@@ -19,7 +19,6 @@ from tallynet.protocol.interface import Cause, Status, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import (
     TRAILER_FRAME,
-    WIRE_VERSION,
     decode_messages,
     encode_frames,
 )
@@ -28,6 +27,7 @@ from tallynet.protocol.peer import DEFAULT_TIMING, Peer
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.roles.gateway.answers import Answer
+from tallynet.protocol.versions import NEWEST_VERSION, ReleaseTooOldError
 from tallynet.runtime.archives import ArchiveCleaner
 from tallynet.runtime.contacts import ContactWriter
 from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableError
@@ -90,13 +90,13 @@ class Driver(PeerDriver):
             genesis,
             member,
             directory.private_key,
-            WIRE_VERSION,
             lambda: self.peer.registry,
             self.peer.read_removal,
             lambda: self.peer.keyring,
             directory.config.key_orders,
             lambda index: self._report_event(partial(self.peer.handle_duplicate_index, index)),
             lambda *phone: self._report_event(partial(peer.requests.submit_signing_key, *phone)),
+            self._report_too_old_peer,
         )
         self.transport = Transport(
             authenticator,
@@ -310,6 +310,13 @@ class Driver(PeerDriver):
     def _report_reconnection(self, peer: int) -> None:
         self._report_event(partial(self.peer.handle_reconnection, peer))
 
+    def _report_too_old_peer(self, peer: int, cluster_version: int) -> None:
+        if peer == self.directory.config.member.index:  # the handshake's caller is still running
+            error = ReleaseTooOldError("the network has cluster", cluster_version)
+            self._loop.call_soon(self.stop, error)
+        else:
+            self._report_event(partial(self.peer.handle_too_old_peer, peer))
+
     def _report_event(self, handle_event: Callable[[float], None]) -> None:
         self.schedule_flush()
         try:
@@ -322,7 +329,11 @@ class Driver(PeerDriver):
         if self.stopped.done():
             return
         try:
-            self._apply_effects(effects := self.peer.collect_effects())
+            effects = self.peer.collect_effects()
+            if (version := self.peer.cluster_version) > NEWEST_VERSION:
+                raise ReleaseTooOldError("the network has cluster", version)
+            self._storage.format_version = max(self._storage.format_version, version)
+            self._apply_effects(effects)
             self._apply_exclusions()
             if effects.has_progress:
                 self._handle_state_change()

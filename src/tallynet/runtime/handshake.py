@@ -11,11 +11,15 @@ from msgspec import Struct
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.records.key_order import KeyOrders
 from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.versions import FIRST_CLUSTER_VERSION, NEWEST_VERSION, OLDEST_VERSION
 from tallynet.runtime.noise_ik import HandshakeError, Initiator, Responder, TransportCiphers
 
-# Magic, wire version, prefix of the genesis digest, probe count, class count. The layout is the
-# same in every wire version, so that any two releases can name their difference.
-_PREAMBLE = struct.Struct(">4sH8sII")
+SUPPORTED_VERSIONS = range(OLDEST_VERSION, NEWEST_VERSION + 1)
+# Magic, number of older versions, newest version, prefix of the genesis digest, and its probe count
+# and class count. This layout and the handshake are the same in every cluster version, so that any
+# two releases can name their difference.
+_PREAMBLE = struct.Struct(">4sBB8sII")
+_NETWORK_OFFSET = 6
 PREAMBLE_BYTES = _PREAMBLE.size
 _MAGIC = b"TALY"
 _INVALID_MESSAGE = "the handshake message is invalid or is meant for another key"
@@ -64,6 +68,7 @@ class Request(Struct, array_like=True, omit_defaults=True):
     key_orders: KeyOrders = ()  # the proof of the certificate; see `Keyring.find_proof`
     # Of a phone that lacks a server list or a registered signing key. It gets only a refusal.
     signing_key: bytes = b""
+    cluster_version: int = FIRST_CLUSTER_VERSION  # according to the sender's chain
 
     @property
     def peer(self) -> int:
@@ -76,6 +81,7 @@ class Response(Struct, array_like=True, omit_defaults=True):
     link_id: bytes
     refusal: str | Removal = ""
     key_orders: KeyOrders = ()  # with a removal: the rotations, which its peer may have missed
+    cluster_version: int = FIRST_CLUSTER_VERSION
 
 
 _Payload = TypeVar("_Payload", Request, Response)
@@ -89,15 +95,21 @@ class Authenticator:
         genesis: Genesis,
         member: Member,
         private_key: bytes,
-        wire_version: int,
         get_membership: Callable[[], Membership],
         read_removal: Callable[[int], Removal],
         get_keyring: Callable[[], Keyring],
         key_orders: KeyOrders = (),
         report_duplicate_index: Callable[[int], None] = lambda peer: None,
         submit_signing_key: Callable[[Member, bytes], None] = lambda member, key: None,
+        report_too_old_peer: Callable[[int, int], None] = lambda peer, cluster_version: None,
+        versions: range = SUPPORTED_VERSIONS,
     ) -> None:
-        """`read_removal(peer)` is called only for a peer in `get_membership().removed`."""
+        """`read_removal(peer)` is called only for a peer in `get_membership().removed`.
+
+        `report_too_old_peer` gets a peer, which can be this one, and the version that it lacks.
+        """
+        self._report_too_old_peer = report_too_old_peer
+        self._versions = versions
         self.member = member
         self.get_membership = get_membership
         self._read_removal = read_removal
@@ -110,17 +122,41 @@ class Authenticator:
         self._first_members = genesis.members
         self._genesis_digest = self._first_keyring.genesis_digest
         settings = genesis.settings
-        self.preamble = _PREAMBLE.pack(
-            _MAGIC, wire_version, self._genesis_digest, settings.probe_count, settings.class_count
-        )
+        network = (self._genesis_digest, settings.probe_count, settings.class_count)
+        self.preamble = _PREAMBLE.pack(_MAGIC, len(versions) - 1, versions[-1], *network)
         self._prologue = self.preamble + self._genesis_digest
 
+    @property
+    def cluster_version(self) -> int:
+        return self._get_keyring().settings.newest_settings.cluster_version
+
     def check_preamble(self, preamble: bytes) -> None:
-        if preamble == self.preamble:
-            return
+        """The versions are judged after the handshake, which tells whose they are."""
         if not preamble.startswith(_MAGIC):
             raise WireError("the remote side is not a tallynet peer")
-        raise WireError(
+        is_same_network = preamble[_NETWORK_OFFSET:] == self.preamble[_NETWORK_OFFSET:]
+        version = min(self._versions[-1], _decode_versions(preamble)[-1])
+        if not is_same_network or version < FIRST_CLUSTER_VERSION:
+            raise WireError(self._describe_difference(preamble))
+
+    def find_version_refusal(self, peer: int, preamble: bytes, cluster_version: int) -> str:
+        """Return "" to accept the authenticated `peer`, whose chain has `cluster_version`."""
+        cluster_version, versions = (
+            max(cluster_version, self.cluster_version),
+            _decode_versions(preamble),
+        )
+        for index, newest in ((self.member.index, self._versions[-1]), (peer, versions[-1])):
+            if newest < cluster_version:
+                self._report_too_old_peer(index, cluster_version)
+                return (
+                    f"the network has cluster version {cluster_version}; the release of peer "
+                    f"{index} supports up to version {newest}"
+                )
+        has_common_version = any(version in versions for version in self._versions)
+        return "" if has_common_version else self._describe_difference(preamble)
+
+    def _describe_difference(self, preamble: bytes) -> str:
+        return (
             f"the remote peer has {_describe_preamble(preamble)}; "
             f"this peer has {_describe_preamble(self.preamble)}"
         )
@@ -129,15 +165,16 @@ class Authenticator:
         self, remote: Member, link_id: bytes, signing_key: bytes = b""
     ) -> Initiator:
         identity = self.member if self.member.signature else self.member.index
-        payload = msgspec.msgpack.encode(Request(link_id, identity, self._key_orders, signing_key))
+        request = Request(link_id, identity, self._key_orders, signing_key, self.cluster_version)
+        payload = msgspec.msgpack.encode(request)
         try:
             return Initiator(self._prologue, self._key, remote.public_key, payload)
         except HandshakeError as error:
             raise WireError(f"the public key of peer {remote.index} is invalid") from error
 
-    def read_request(self, message: bytes) -> tuple[Responder, Request]:
+    def read_request(self, preamble: bytes, message: bytes) -> tuple[Responder, Request]:
         try:
-            responder = Responder(self._prologue, self._key, message)
+            responder = Responder(preamble + self._genesis_digest, self._key, message)
         except HandshakeError as error:
             raise WireError(_INVALID_MESSAGE) from error
         return responder, _decode_payload(responder.payload, Request)
@@ -175,7 +212,8 @@ class Authenticator:
         orders = self._get_keyring().orders if is_phone or isinstance(refusal, Removal) else ()
         lists = [order for order in orders if order.action == "publish" and is_phone]
         ends = (*lists[:1], *lists[-1:])
-        return Response(b"", refusal, tuple(o for o in orders if o.action == "rotate" or o in ends))
+        proof = tuple(o for o in orders if o.action == "rotate" or o in ends)
+        return Response(b"", refusal, proof, self.cluster_version)
 
     def is_revoked(self, peer: int, public_key: bytes) -> bool:
         """Return whether the registry has changed so that it excludes a key that was accepted."""
@@ -192,7 +230,7 @@ class Authenticator:
         return is_revoked
 
     def read_response(
-        self, initiator: Initiator, message: bytes
+        self, initiator: Initiator, peer: int, preamble: bytes, message: bytes
     ) -> tuple[Response, TransportCiphers]:
         """Raise `WireError` for a refusal. Without the operator's signature, it removes no peer."""
         try:
@@ -201,7 +239,12 @@ class Authenticator:
             raise WireError(_INVALID_MESSAGE) from error
         response = _decode_payload(payload, Response)
         refusal = response.refusal
-        if not refusal or (refusal == KEY_RECEIVED_REFUSAL and self.member.is_intermittent):
+        if refusal == KEY_RECEIVED_REFUSAL and self.member.is_intermittent:
+            return response, ciphers  # the voter protocol does not depend on the cluster version
+        version_refusal = self.find_version_refusal(peer, preamble, response.cluster_version)
+        if not refusal and version_refusal:
+            raise WireError(version_refusal)
+        if not refusal:
             return response, ciphers
         message_text = f"refused by the remote peer: {describe_refusal(refusal)}"
         keyrings = self._get_keyring().iterate_successors(response.key_orders)
@@ -243,9 +286,15 @@ def _decode_payload(payload: bytes, payload_type: type[_Payload]) -> _Payload:
         raise WireError(_INVALID_MESSAGE) from error
 
 
+def _decode_versions(preamble: bytes) -> range:
+    _, older_count, newest, *_ = _PREAMBLE.unpack(preamble)
+    return range(newest - older_count, newest + 1)
+
+
 def _describe_preamble(preamble: bytes) -> str:
-    _, wire_version, network, probe_count, class_count = _PREAMBLE.unpack(preamble)
+    *_, network, probe_count, class_count = _PREAMBLE.unpack(preamble)
+    versions = " or ".join(map(str, _decode_versions(preamble)))
     return (
-        f"wire version {wire_version} and network {network.hex()} "
+        f"wire version {versions} and network {network.hex()} "
         f"({probe_count} probes, {class_count} classes)"
     )

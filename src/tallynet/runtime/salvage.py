@@ -10,8 +10,8 @@ from typing import Any
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, raise_wiped_height
 from tallynet.protocol.environment.disk_record import DISK_RECORD_KEY, reset_degraded_height
 from tallynet.protocol.interface import WriteBatch
+from tallynet.protocol.versions import OLDEST_VERSION
 from tallynet.runtime.database import (
-    DATABASE_FORMAT_VERSION,
     HEADER_KEY,
     SELECT_ALL,
     SELECT_ROW,
@@ -60,9 +60,10 @@ def salvage_database(
             target.execute("DELETE FROM entries WHERE kind = ? AND number = ? AND name = ?", key)
             return None if row is None else bytes(row[-1])
 
-        lost_keys, rows, stamp = None, {}, ""
+        lost_keys, rows, stamp, version = None, {}, "", OLDEST_VERSION
         if content := take_value(HEADER_KEY):
             header = decode_header(source, content, owner)
+            version = max(version, header.format_version)
             is_mixed = header.lacks_checkpoint(main_commit_count)
             if header.commit_count >= commit_count and not is_mixed:
                 lost_keys = reader.find_lost_keys(header.row_count + 1)
@@ -74,7 +75,7 @@ def salvage_database(
         if record := take_value(DISK_RECORD_KEY):
             rows[DISK_RECORD_KEY] = reset_degraded_height(record)
         row_count = target.execute("SELECT count(*) FROM entries").fetchone()[0] + len(rows)
-        header = Header(DATABASE_FORMAT_VERSION, owner, row_count, commit_count, stamp=stamp)
+        header = Header(version, owner, row_count, commit_count, stamp=stamp)
         commit_batch(target.cursor(), WriteBatch(rows, {}), header)
         target.execute("PRAGMA journal_mode = WAL")
     return None if lost_keys is None else len(lost_keys)

@@ -15,6 +15,7 @@ import uvloop
 from tallynet.errors import OperatorError
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
 from tallynet.protocol.environment.disk_record import DiskOrigin
+from tallynet.protocol.versions import ReleaseTooOldError
 from tallynet.runtime.api.application import serve_api
 from tallynet.runtime.database import DatabaseDamagedError, Owner, StorageUnavailableError
 from tallynet.runtime.descriptors import raise_descriptor_limit
@@ -26,6 +27,7 @@ from tallynet.runtime.logs import configure_logging, log_exception, log_info, lo
 from tallynet.runtime.signals import was_interrupted
 from tallynet.runtime.state_directory import open_storage, reset_database
 from tallynet.runtime.storage import Storage
+from tallynet.runtime.version_notice import notify_servers
 
 # The default soft limit, 256 on macOS and 1,024 on Linux, is below the transport's bounds.
 FILE_DESCRIPTOR_COUNT = 8_192
@@ -76,6 +78,14 @@ async def serve_until_cancelled(
 
     `report_start` is called whenever the API has begun to listen. No state of the process changes.
     """
+    try:
+        await _serve_directory(directory, report_start)
+    except ReleaseTooOldError:
+        await notify_servers(directory)
+        raise
+
+
+async def _serve_directory(directory: PeerDirectory, report_start: Callable[[], None]) -> None:
     owner = Owner(directory.genesis_digest, directory.config.member.index)
     locked_state = directory.path.stat()
     storage = _open_witnessed_storage(directory, owner, 0)

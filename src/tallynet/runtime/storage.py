@@ -8,10 +8,10 @@ from typing import Any
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table, WriteBatch
+from tallynet.protocol.versions import OLDEST_VERSION
 from tallynet.runtime.blob_files import BlobFiles, split_batch
 from tallynet.runtime.commit_counter import CommitCounter, CommitRecord, get_counter_path
 from tallynet.runtime.database import (
-    DATABASE_FORMAT_VERSION,
     HEADER_KEY,
     SELECT_ALL,
     SELECT_GROUP,
@@ -89,7 +89,8 @@ class Storage:
             self._decided_height = self._index.find_last_number(Table.DECISION)
             self._verify_commit_count(header, minimum_commit_count)
             self.commit_count = self._checkpoint_count = header.commit_count
-            self._is_upgrading = header.format_version < DATABASE_FORMAT_VERSION
+            self._is_upgrading = header.format_version < OLDEST_VERSION
+            self.format_version = max(header.format_version, OLDEST_VERSION)  # of the next commit
             self._is_checkpoint_due = False
             self._writer = connect_database(path, is_writable=True)
             writer_resources.callback(self._writer.close)
@@ -179,7 +180,7 @@ class Storage:
         decided_height = max([self._index.find_last_number(Table.DECISION), *heights])
         record = CommitRecord(commit_count, decided_height)
         header = Header(
-            DATABASE_FORMAT_VERSION,
+            self.format_version,
             self._owner,
             row_count,
             record.commit_count,

@@ -3,10 +3,13 @@
 from random import Random
 
 from tallynet.protocol.records.settings_history import build_settings_order
+from tallynet.protocol.versions import NEWEST_VERSION
+from tallynet.simulation.node import Process
 from tallynet.simulation.simulation import Simulation
 
 _SEQUENCE_STEP = 1_000  # `ListPublisher` takes the sequences in between
 _MEAN_INTERVAL_SECONDS = 6.0
+_UPGRADED_SHARE = 0.9  # of the processes
 _VALUES: dict[str, list[float]] = {
     "minimum_label_votes": [1, 1, 2, 3, 0],  # 0 is out of range, so a `Final` refuses it
     "retained_round_count": [1, 2, 3, 100],
@@ -15,6 +18,7 @@ _VALUES: dict[str, list[float]] = {
     "target_timeout_seconds": [0.0, 5.0],
     "quorum_percent": [60, 60, 67, 75, 100],
     "cohort_minimum_percent": [0, 30, 60],
+    "cluster_version": [NEWEST_VERSION + 1],
 }
 
 
@@ -27,10 +31,17 @@ class SettingsOperator:
         self._sequence = 0
 
     def start_orders(self) -> None:
+        if self._simulation.scenario.settings_order_count:
+            self._simulation.hooks.on_start.append(self._select_release)
         delay = 0.0
         for _ in range(self._simulation.scenario.settings_order_count):
             delay += self._random.expovariate(1 / _MEAN_INTERVAL_SECONDS)
             self._simulation.scheduler.call_later(delay, self._submit_order)
+
+    def _select_release(self, process: Process) -> None:
+        """The next version changes nothing, so the others keep running after an upgrade."""
+        if not process.phone and self._random.random() < _UPGRADED_SHARE:
+            process.peer.versions.newest_version = NEWEST_VERSION + 1
 
     def _submit_order(self) -> None:
         simulation, random = self._simulation, self._random

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import count_decision_quorum
+from tallynet.formatting import format_peers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.decision import Decision, Final
@@ -22,6 +23,7 @@ from tallynet.protocol.records.settings_history import (
     apply_changes,
     decode_changes,
 )
+from tallynet.protocol.versions import NEWEST_VERSION
 
 
 def check_submitted_orders(history: History, orders: Iterable[KeyOrder]) -> None:
@@ -30,21 +32,37 @@ def check_submitted_orders(history: History, orders: Iterable[KeyOrder]) -> None
     keyring = history.keyring.apply_orders(earlier)
     *_, settings = keyring.settings.iterate_planned_settings(earlier)
     changed = _apply_to_phones(settings, decode_changes(order), keyring)
+    if changed.cluster_version > NEWEST_VERSION:
+        raise OrderRefusedError(
+            f"cluster_version is {changed.cluster_version}; the release of this peer supports up "
+            f"to version {NEWEST_VERSION}"
+        )
     if history.last_final_round:
         decision, _ = history.get_final(history.last_final_round)
         _check_quorums(settings, changed, history.build_registry(decision.height), decision)
 
 
-def judge_orders(keyring: Keyring, registry: Registry, decision: Decision) -> Verdicts:
-    """Return the verdicts for the `Final` `decision`. The other arguments are of its height."""
+def judge_orders(
+    keyring: Keyring, registry: Registry, decision: Decision, outdated_peers: PeerSet
+) -> Verdicts:
+    """Return the verdicts for the `Final` `decision`. The other arguments are of its height.
+
+    `outdated_peers` run, and do not speak the next cluster version.
+    """
     settings, applied, refused = keyring.settings.newest_settings, [], {}
     for order in keyring.settings.pending_orders:
         try:
+            if outdated_peers and (version := order.changes.get("cluster_version")):
+                raise OrderRefusedError(describe_outdated_peers(outdated_peers, version))
             settings = _apply_order(settings, order.changes, keyring, registry, decision)
             applied.append(order.sequence)
         except OrderRefusedError as error:
             refused[order.sequence] = str(error)
     return Verdicts(tuple(applied), refused)
+
+
+def describe_outdated_peers(peers: Iterable[int], version: object) -> str:
+    return f"the release on {format_peers(peers)} does not speak cluster version {version}"
 
 
 def check_verdicts(keyring: Keyring, registry: Registry, decision: Decision) -> None:

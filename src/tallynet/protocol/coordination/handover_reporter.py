@@ -18,6 +18,7 @@ class HandoverReporter:
         self._heartbeats = services.heartbeats
         self._repair = services.repair
         self._inventory = services.inventory
+        self._versions = services.versions
         self._get_history_source = services.get_history_source
         self._load_layout = services.history.load_released_layout
 
@@ -29,6 +30,7 @@ class HandoverReporter:
             has_present_parent=any(peer not in self._epoch.layout.absent for peer in parents),
             history_source=self._get_history_source(),
             degraded=PeerSet.from_indices([self._index] if self._repair.is_renewal_due else []),
+            versions=self._versions.build_evidence(),
         )
 
     def _build_share_evidence(self) -> HandoverEvidence:

@@ -6,6 +6,7 @@ from random import Random
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.peer_versions import PeerVersions
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
@@ -41,5 +42,6 @@ class PeerServices:
     forwarder: FreshnessForwarder
     listed_vote: ListedVote
     inventory: InventoryReporter
+    versions: PeerVersions
     get_measured_uplink: Callable[[], int]
     get_history_source: Callable[[], int | None]

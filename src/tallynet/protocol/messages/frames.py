@@ -23,7 +23,6 @@ from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.relay import RelayChunk
 from tallynet.protocol.records.serialization import BoundedDecoder, encode_value
 
-WIRE_VERSION = 7
 LARGE_FRAME_BYTES = 3_000
 TRAILER_FRAME = encode_value([])  # see `Outbox.send_trailer`
 

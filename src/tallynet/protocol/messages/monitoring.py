@@ -1,8 +1,9 @@
-"""What peers tell each other for the operator's sake. No decision depends on it."""
+"""What peers tell each other for the operator's sake."""
 
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
+from tallynet.protocol.records.handover import VersionEvidence
 
 
 class Heartbeat(Message, tag=90):
@@ -33,3 +34,14 @@ class AttendanceReply(AttemptMessage, tag=93):
     is_voting: bool
     admitted: PeerSet
     unreachable: PeerSet
+
+
+class VersionsRequest(AttemptMessage, tag=94):
+    pass
+
+
+class VersionsReply(AttemptMessage, tag=95):
+    """The result of a poll that the proposer has begun after the request."""
+
+    responders: PeerSet
+    versions: VersionEvidence

@@ -32,7 +32,21 @@ def format_ranges(ranges: RoundRanges) -> str:
     return f"round{'' if ranges[0][0] == ranges[-1][1] else 's'} {', '.join(texts)}"
 
 
-class HandoverEvidence(Struct, frozen=True, array_like=True):
+class VersionEvidence(Struct, frozen=True, array_like=True):
+    upgraded: PeerSet = NO_PEERS  # responders whose release speaks the next cluster version
+    too_old: PeerSet = NO_PEERS  # a responder has refused them: they do not speak the present one
+
+    def __bool__(self) -> bool:
+        return bool(self.upgraded or self.too_old)
+
+    def __or__(self, other: "VersionEvidence") -> "VersionEvidence":
+        return VersionEvidence(self.upgraded | other.upgraded, self.too_old | other.too_old)
+
+
+NO_VERSIONS = VersionEvidence()
+
+
+class HandoverEvidence(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A responder that is not in a set of peers that lack data has confirmed that it has them.
 
     An acceptor replies after an fsync, so a confirmation is about its disk. A peer that is no
@@ -55,6 +69,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     history_source: Natural | None = None  # a responder is fetching later decisions from it
     lacking_reference: PeerSet = NO_PEERS  # they have not found the labels that votes are coded on
     degraded: PeerSet = NO_PEERS  # they ask for a renewal; see unsummed_votes.py
+    versions: VersionEvidence | None = None  # None if it is empty, so that it takes no bytes
 
     @property
     def inventory(self) -> Inventory:
@@ -76,6 +91,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             other.history_source if self.history_source is None else self.history_source,
             self.lacking_reference | other.lacking_reference,
             self.degraded | other.degraded,
+            (self.versions or NO_VERSIONS) | other.versions if other.versions else self.versions,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:
@@ -86,6 +102,8 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             lacking_logs=convert_set(self.lacking_logs),
             lacking_reference=convert_set(self.lacking_reference),
             degraded=convert_set(self.degraded),
+            versions=self.versions
+            and replace(self.versions, upgraded=convert_set(self.versions.upgraded)),
         )
 
 

@@ -32,6 +32,7 @@ CHANGEABLE_SETTINGS = (
     "cohort_minimum_percent",
     "retained_round_count",
     "minimum_label_votes",
+    "cluster_version",
 )
 
 
@@ -84,6 +85,9 @@ def apply_changes(settings: Settings, changes: SettingChanges) -> Settings:
         raise OrderRefusedError("the order has no map of settings and their values")
     for name in sorted(changes.keys() - CHANGEABLE_SETTINGS):
         raise OrderRefusedError(f"{name!r} is no setting that an order can change")
+    next_version = settings.cluster_version + 1
+    if (version := changes.get("cluster_version", next_version)) != next_version:
+        raise OrderRefusedError(f"cluster_version is {version}; expected {next_version}")
     try:
         return msgspec.convert(msgspec.to_builtins(settings) | changes, Settings)
     except msgspec.ValidationError as error:
@@ -108,6 +112,10 @@ class SettingsHistory:
     @cached_property
     def pending_orders(self) -> tuple[RecordedOrder, ...]:
         return tuple(order for order in self.orders if order.state == "pending")
+
+    @cached_property
+    def has_pending_upgrade(self) -> bool:
+        return any("cluster_version" in order.changes for order in self.pending_orders)
 
     @property
     def newest_settings(self) -> Settings:

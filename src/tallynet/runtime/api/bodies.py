@@ -9,6 +9,7 @@ from tallynet.protocol.interface import Status
 from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.protocol.records.settings_history import RecordedOrder
+from tallynet.protocol.versions import FIRST_CLUSTER_VERSION
 from tallynet.runtime.pace import Pace
 from tallynet.tally.accuracy import FleetAccuracy
 
@@ -48,6 +49,8 @@ class PeerStatus(Status, frozen=True):
     lost_label_rounds: list[int] = field(default_factory=list)
     lost_tally_rounds: list[int] = field(default_factory=list)
     has_accuracy_probes: bool = False
+    cluster_version: int = FIRST_CLUSTER_VERSION
+    too_old_peers: list[int] = field(default_factory=list)  # refused here, and not back since
     accuracy: FleetAccuracy | None = None  # of the last final round
 
 
@@ -79,6 +82,16 @@ class RoundSettings(Struct, frozen=True):
     round: int
     settings: Settings
     orders: tuple[RecordedOrder, ...]
+
+
+class FleetVersions(Struct, frozen=True):
+    """Each always-on peer is in one list."""
+
+    cluster_version: int
+    current_peers: list[int]  # their release speaks no later version
+    upgraded_peers: list[int]  # their release also speaks the next version
+    too_old_peers: list[int]  # they have exited, since their release does not speak this version
+    unreachable_peers: list[int]
 
 
 class RecoveryRequest(Struct, forbid_unknown_fields=True):

@@ -9,6 +9,7 @@ from tallynet.runtime.api.bodies import (
     MESSAGEPACK_TYPE,
     Acknowledgement,
     Attendance,
+    FleetVersions,
     MemberList,
     MembershipRequest,
     PeerStatus,
@@ -160,6 +161,14 @@ class Endpoint(enum.Enum):
         {200: RoundSettings},
         {**_READ_ERRORS, 404: "round_not_open"},
         ("round",),
+    )
+    GET_VERSIONS = Operation(
+        "GET",
+        "/v1/versions",
+        "Have the proposer ask the always-on peers which cluster versions their releases speak.",
+        {200: FleetVersions},
+        {400: "invalid_parameter", 503: "unavailable"},
+        ("timeout",),
     )
     GET_MEMBERS = Operation(
         "GET",

@@ -1,7 +1,9 @@
-"""The routes that describe the other peers: the member list, and the open round's attendance."""
+"""The routes that describe the other peers: the members, their attendance and their releases."""
 
 import asyncio
 import time
+from collections.abc import Callable
+from typing import TypeVar
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision, Final
@@ -9,6 +11,7 @@ from tallynet.runtime.api.bodies import (
     Attendance,
     CohortAttendance,
     EnrollmentKeyEntry,
+    FleetVersions,
     MemberEntry,
     MemberList,
 )
@@ -20,10 +23,13 @@ from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
 
 DEFAULT_ATTENDANCE_TIMEOUT_SECONDS = 5.0
+DEFAULT_VERSIONS_TIMEOUT_SECONDS = 30.0  # the poll waits for each silent peer
 _POLL_SECONDS = 0.5
 # Between two steps, the peer handles its other events.
 _DECISIONS_PER_STEP = 64
 _MEMBERS_PER_STEP = 500
+
+_Reply = TypeVar("_Reply")
 
 
 class FleetRoutes:
@@ -40,6 +46,7 @@ class FleetRoutes:
         return [
             Route(Endpoint.GET_MEMBERS, self.get_members),
             Route(Endpoint.GET_ATTENDANCE, self.get_attendance),
+            Route(Endpoint.GET_VERSIONS, self.get_versions),
         ]
 
     async def get_members(self, _: Request) -> Response:
@@ -86,16 +93,8 @@ class FleetRoutes:
         )
 
     async def get_attendance(self, request: Request) -> Response:
-        deadline = time.monotonic() + parse_timeout(request, DEFAULT_ATTENDANCE_TIMEOUT_SECONDS)
-        while (
-            not self._driver.is_ready  # its open round may be final already
-            or (reply := self._requests.fetch_attendance(time.monotonic())) is None
-        ):
-            self._driver.schedule_flush()
-            if (remaining := deadline - time.monotonic()) <= 0:
-                explanation = explain_status(self._driver.get_status())
-                raise ApiError(503, "unavailable", f"no proposer has answered: {explanation}")
-            await self._driver.wait_for_progress(min(remaining, _POLL_SECONDS))
+        timeout_seconds = parse_timeout(request, DEFAULT_ATTENDANCE_TIMEOUT_SECONDS)
+        reply = await self._ask_proposer(self._requests.fetch_attendance, timeout_seconds)
         status = self._driver.get_status()
         unconfirmed = self._requests.find_unconfirmed_peers()
         cohorts = {
@@ -112,6 +111,29 @@ class FleetRoutes:
         return build_json_response(
             Attendance(round_number, status.attempt, reply.is_voting, cohorts)
         )
+
+    async def get_versions(self, request: Request) -> Response:
+        timeout_seconds = parse_timeout(request, DEFAULT_VERSIONS_TIMEOUT_SECONDS)
+        reply = await self._ask_proposer(self._requests.fetch_versions, timeout_seconds)
+        silent, versions = self._peer.registry.acceptors - reply.responders, reply.versions
+        current, too_old = reply.responders - versions.upgraded, silent & versions.too_old
+        groups = (current, versions.upgraded, too_old, silent - too_old)
+        return build_json_response(FleetVersions(self._peer.cluster_version, *map(list, groups)))
+
+    async def _ask_proposer(
+        self, fetch_reply: Callable[[float], _Reply | None], timeout_seconds: float
+    ) -> _Reply:
+        deadline = time.monotonic() + timeout_seconds
+        while (
+            not self._driver.is_ready  # its open round may be final already
+            or (reply := fetch_reply(time.monotonic())) is None
+        ):
+            self._driver.schedule_flush()
+            if (remaining := deadline - time.monotonic()) <= 0:
+                explanation = explain_status(self._driver.get_status())
+                raise ApiError(503, "unavailable", f"no proposer has answered: {explanation}")
+            await self._driver.wait_for_progress(min(remaining, _POLL_SECONDS))
+        return reply
 
     def _index_joins(self, decision: Decision) -> None:
         next_round = decision.compute_next_position().round_number

@@ -13,7 +13,7 @@ from prometheus_client.registry import Collector
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Cause
-from tallynet.protocol.messages.frames import WIRE_VERSION
+from tallynet.protocol.versions import NEWEST_VERSION
 from tallynet.runtime.api.bodies import Health, PeerStatus
 from tallynet.runtime.api.status import collect_peer_status
 from tallynet.runtime.driver import Driver
@@ -39,7 +39,7 @@ def render_status_metrics(status: PeerStatus) -> bytes:
 
 @functools.cache
 def _describe_build() -> dict[str, str]:
-    return {"version": importlib.metadata.version("tallynet"), "wire_version": str(WIRE_VERSION)}
+    return {"version": importlib.metadata.version("tallynet"), "wire_version": str(NEWEST_VERSION)}
 
 
 def _measure_disk(state_path: Path) -> tuple[int, int] | None:

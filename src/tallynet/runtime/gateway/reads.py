@@ -20,6 +20,7 @@ READ_PATHS = (
     "/v1/rounds/{round}/tally",
     "/v1/decisions/{height}",
     "/v1/settings",
+    "/v1/versions",
     "/v1/members",
     "/v1/attendance",
 )

@@ -33,6 +33,7 @@ from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
 from tallynet.protocol.roles.proposer.supervisor import Phase, Supervisor
+from tallynet.protocol.roles.proposer.version_polls import VersionPolls
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.membership.removal_policy import FleetState, collect_indices
 from tallynet.protocol.services.tallying.fold_driver import FoldDriver
@@ -72,6 +73,7 @@ class DecisionBuilder:
             environment, epoch, supervisor, changes, prover, returned, folds, fold_policy, polls
         )
         self._scan = InventoryScan()
+        self.versions = VersionPolls(environment, history, supervisor)
         self._start_time = self._clock.now
         self.is_poll_complete = False
         self._silent: PeerSet | None = None  # the acceptors that the last complete poll has missed
@@ -80,11 +82,13 @@ class DecisionBuilder:
     @property
     def needs_complete_poll(self) -> bool:
         needs_all = self._aborts.needs_complete_poll or self._checkpoints.needs_complete_poll
+        needs_all = needs_all or self.versions.needs_complete_poll
         return needs_all or bool(self._evidence.lacking_reference)
 
     def start_poll(self, prepare: Prepare) -> Prepare:
         """Return `prepare` with the questions of this poll."""
         self.is_poll_complete = False
+        self.versions.handle_poll_start()
         return replace(
             prepare,
             confirmed=self._prover.handle_poll_start(),
@@ -100,6 +104,7 @@ class DecisionBuilder:
         self.is_poll_complete = is_complete
         if is_complete:
             self._silent = self._epoch.registry.acceptors - responders.members
+            self.versions.handle_complete_poll(responders.members, self._evidence.versions)
             self._supervisor.losses.record_complete_poll(responders.members)
             self._scan.handle_complete_poll(self._evidence.window, self._has_recoverable_votes())
         self._returned.handle_poll_quorum(responders, self._evidence.degraded, is_complete)
@@ -132,6 +137,8 @@ class DecisionBuilder:
         reachable = leader.promised.members
         ledger = record_sums(epoch.ledger, sums := self._folds.list_sums(self._prover.restarted))
         result = self._supervisor.build_final() if self._is_recovery_complete(ledger) else None
+        if result is not None and self.versions.delays_final:
+            return None
         if result is not None:
             outcome, labels = result
             # The cells' reports are newer than phase 1. But a quorum will accept this decision, so
@@ -184,7 +191,9 @@ class DecisionBuilder:
             lost_rounds=self._list_lost_rounds(),
         )
         if result is not None:
-            verdicts = judge_orders(self._history.keyring, epoch.registry, decision)
+            verdicts = judge_orders(
+                self._history.keyring, epoch.registry, decision, self.versions.outdated_peers
+            )
             decision = replace(decision, order_verdicts=verdicts.encode_verdicts())
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.

@@ -21,6 +21,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.election import Priority
 from tallynet.protocol.messages.history import Decided, FreshnessRequest
 from tallynet.protocol.messages.membership import ChangeRequest
+from tallynet.protocol.messages.monitoring import VersionsRequest
 from tallynet.protocol.messages.relay import CHOSEN_POLL_NUMBER, RelayReply
 from tallynet.protocol.messages.reports import CellReport, RouteRefused
 from tallynet.protocol.records.decision import (
@@ -179,6 +180,10 @@ class Proposer:
         self._changes.handle_request(sender, request)
         self._take_role(sender)
 
+    def handle_versions_request(self, sender: int, _: VersionsRequest) -> None:
+        self._builder.versions.add_request(sender)
+        self._take_role(sender)
+
     def submit_recovery(self, plan: RecoveryPlan) -> str:
         """Return what keeps the order from taking effect, or "" if nothing is known to."""
         if self._recovery.submit_plan(plan):
@@ -199,7 +204,7 @@ class Proposer:
             self._prover.has_work or self._changes or self._returned.peers or self._folds.has_work
         )
         has_work = has_work or self.supervisor.losses.has_reports or self.election.is_elected
-        if not (self.supervisor.is_voting or has_work):
+        if not (self.supervisor.is_voting or has_work or self._builder.versions.has_requests):
             return
         self._clock.schedule_tick()
         if not self.election.should_lead():
@@ -261,6 +266,7 @@ class Proposer:
         is_due |= self._changes.removal_time > self._request_time or self._builder.needs_inventory(
             self._leader, self._request_time
         )
+        is_due |= self._builder.versions.needs_poll
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._clock.now - self._ballots.start_time
         # The peers that a heal brings back may have promised a higher ballot.

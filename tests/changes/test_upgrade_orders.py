@@ -1,0 +1,80 @@
+"""The order that raises the cluster version, in a simulated network."""
+
+import pytest
+
+from tallynet.protocol.versions import NEWEST_VERSION
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    PROMPT_CHANGES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    record_order,
+    run_round,
+    start_network,
+    start_peers,
+)
+
+NEXT_VERSION = NEWEST_VERSION + 1
+PEERS = list(range(40))
+
+
+@pytest.fixture
+def simulation():
+    """Every peer is upgraded until its next start. Half of them accept no connections."""
+    members = [build_member(index, accepts_inbound=index < 20) for index in PEERS]
+    simulation = start_network(members, PROMPT_CHANGES, holders_per_cell=5, relay_fanout=2)
+    for process in simulation.list_processes():
+        process.peer.versions.newest_version = NEXT_VERSION
+    return simulation
+
+
+def roll_back_peer(simulation, peer):
+    simulation.stop_peers([peer])
+    start_peers(simulation, [peer])
+
+
+def fetch_versions(simulation, peer):
+    process, replies = simulation.nodes[peer].process, []
+
+    def request_versions():
+        replies.append(process.peer.requests.fetch_versions(process.clock.read_time()))
+        process.request_flush()
+        return replies[-1] is not None
+
+    simulation.wait_until(request_versions, TIMEOUT_SECONDS, "the versions")
+    return replies[-1]
+
+
+def test_any_peer_learns_the_release_of_every_other_one(simulation):
+    roll_back_peer(simulation, 39)
+    simulation.stop_peers([7])
+    reporter = simulation.nodes[12].process
+    reporter.call_peer(reporter.peer.handle_too_old_peer, 7)
+
+    reply = fetch_versions(simulation, 30)
+
+    assert set(PEERS) - set(reply.responders) == set(reply.versions.too_old) == {7}
+    assert set(PEERS) - set(reply.versions.upgraded) == {7, 39}
+
+
+@pytest.mark.parametrize("peer", [3, 39])
+def test_rollback_after_the_order_was_recorded_cancels_it(simulation, peer):
+    record_order(simulation, cluster_version=NEXT_VERSION)
+    admit_votes(simulation, PEERS[10:20])
+    roll_back_peer(simulation, peer)
+    run_round(simulation, PEERS[:10] + PEERS[20:])
+
+    (order,) = simulation.chain.keyring.settings.orders
+    assert f"the release on peer {peer} does not speak" in order.reason
+    assert simulation.chain.epoch.settings.cluster_version == NEWEST_VERSION
+
+
+def test_version_rises_by_one_although_a_peer_is_down(simulation):
+    for version in (NEXT_VERSION + 1, NEXT_VERSION, NEXT_VERSION):
+        record_order(simulation, cluster_version=version)
+    simulation.stop_peers([7])
+    run_round(simulation, [peer for peer in PEERS if peer != 7])
+
+    orders = simulation.chain.keyring.settings.orders
+    assert [order.state for order in orders] == ["refused", "applied", "refused"]
+    assert simulation.chain.epoch.settings.cluster_version == NEXT_VERSION
