@@ -23,7 +23,7 @@ from benchmarks.voter_fleet.records import (
     encode_times,
     write_record,
 )
-from benchmarks.voter_fleet.schedule import compute_stage
+from benchmarks.voter_fleet.schedule import FIRST_STAGE, compute_stage
 from benchmarks.voter_fleet.votes import FleetVotes
 from tallynet.phone.failover import Failover, ServerHints
 from tallynet.phone.interface import RefusedError
@@ -92,7 +92,7 @@ class Shard:
         if schedule.initial_registration == "tickets":
             for voter in self._population.initial_voters:
                 yield (now := now + self._random.expovariate(rate / self._count)), 0, voter, False
-        clock.observe_stage(compute_stage(0, False), now)
+        clock.observe_stage(FIRST_STAGE, now)
         while clock.stage < compute_stage(schedule.round_count, False) and time.time() < deadline:
             number, rate = 0, schedule.visits_per_second
             for peak_number, peak in enumerate(schedule.peaks, 1):

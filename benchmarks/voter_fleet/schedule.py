@@ -16,6 +16,7 @@ from tallynet.protocol.genesis import Settings
 from tallynet.voter_protocol.statements import Task
 
 SCHEDULE_DIRECTORY = Path(__file__).with_name("schedules")
+FIRST_STAGE = 2
 
 Share = Annotated[float, Meta(ge=0, le=1)]
 Positive = Annotated[float, Meta(gt=0)]
@@ -124,7 +125,7 @@ class StageClock:
 
     def __init__(self) -> None:
         self.start_times: dict[int, float] = {}
-        self.stage = compute_stage(0, False) - 1
+        self.stage = FIRST_STAGE - 1
 
     def observe_stage(self, stage: int, now: float) -> None:
         for reached in range(self.stage + 1, stage + 1):

@@ -22,7 +22,7 @@ from benchmarks.harness.processes import COMMAND_PREFIX
 from benchmarks.harness.workload import ABSTAIN
 from benchmarks.voter_fleet.network import GATEWAY_PORT, PEER_PORT
 from benchmarks.voter_fleet.records import ServedRound, ServerRecord, write_record
-from benchmarks.voter_fleet.schedule import Fault, Plan, StageClock, compute_stage
+from benchmarks.voter_fleet.schedule import FIRST_STAGE, Fault, Plan, StageClock, compute_stage
 from benchmarks.voter_fleet.votes import RowHasher
 from tallynet.runtime.directory import load_peer_config
 
@@ -127,9 +127,13 @@ class Supervisor:
                 if status["state"] == "ready":
                     now, is_decided = time.time(), status["unconfirmed_decision_count"] > 0
                     self._record.ready_seconds = self._record.ready_seconds or now - start_time
-                    if status["progress"]["vote_count"] or status["last_final_round"] or is_decided:
-                        stage = compute_stage(status["last_final_round"], is_decided)
+                    stage = compute_stage(status["last_final_round"], is_decided)
+                    if self._clock.start_times or stage > FIRST_STAGE or self._has_seen_vote():
                         self._clock.observe_stage(stage, now)
+
+    def _has_seen_vote(self) -> bool:
+        """Round 1 is open from the start, so its voting stage begins with the load."""
+        return b'route="vote"' in self._send_request("/metrics", 5.0)
 
     def _sample_usage(self) -> None:
         record = self._record

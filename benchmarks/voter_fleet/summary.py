@@ -81,6 +81,7 @@ def _describe_round(run: Run, visits: Visits, number: int) -> dict[str, Any]:
             s.rounds[number].entry_count for s in run.servers if number in s.rounds
         ),
         "decision_s": decided_time - times[min(quorum_index, len(counted_times) - 1)],
+        "last_receipt_to_decision_s": decided_time - counted_times[-1],
         "cpu_ms_per_vote": 1e3 * voting_seconds / vote_count,
         "cpu_ms_per_confirming_visit": 1e3 * confirming_seconds / max(1, is_confirming.sum()),
         "last_vote_cost_ratio": last_cost / max(first_cost, 0.01),
