@@ -105,9 +105,9 @@ def set_served_field(run, name, value):
 def keep_absent_phones_registered(run):
     run.plan.schedule.settings["expire_after_rounds"] = 1
     for server in run.servers:
-        server.rounds[9] = server.rounds[2]
+        server.rounds[8] = server.rounds[2]
     for shard in run.shards:
-        shard.rounds[9] = shard.rounds[2]
+        shard.rounds[8] = shard.rounds[2]
 
 
 MUTATIONS = [
