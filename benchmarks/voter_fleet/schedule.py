@@ -48,7 +48,7 @@ class Peak(Event):
 class Fault(Event, kw_only=True):
     """A killed server starts again after `seconds`; a zone is reconnected."""
 
-    action: Literal["kill_leader", "kill_proposer", "kill_server", "cut_zone"]
+    action: Literal["kill_leader", "kill_proposer", "kill_server", "cut_zone", "cut_leader_zone"]
     index: int = 0  # of the server or the zone
 
 

@@ -133,7 +133,7 @@ class Supervisor:
 
     def _has_seen_vote(self) -> bool:
         """Round 1 is open from the start, so its voting stage begins with the load."""
-        return b'route="vote"' in self._send_request("/metrics", 5.0)
+        return b'/v1/vote"' in self._send_request("/metrics", 5.0)
 
     def _sample_usage(self) -> None:
         record = self._record
@@ -165,18 +165,19 @@ class Supervisor:
     def _inject_fault(self, number: int, fault: Fault) -> None:
         if not self._wait_for_event(fault, SELECTION_SECONDS):
             return
-        status, index = self._status, self._index
+        status, index, get_zone = self._status, self._index, self._plan.get_zone
         is_victim = {
             "kill_leader": (status["cell"], status["cell_leader"]) == (0, index),
             "kill_proposer": status["proposer"] == index,
             "kill_server": fault.index == index,
-            "cut_zone": fault.index == self._plan.get_zone(index),
+            "cut_zone": fault.index == get_zone(index),
+            "cut_leader_zone": get_zone(status["cell_leader"] or 0) == get_zone(index),
         }[fault.action]
         if not (is_victim and self._wait_for_event(fault, 0)):
             return
         self._record.faults.append((number, time.time()))
         print(f"server {index}: {fault.action} for {fault.seconds} s", flush=True)
-        if fault.action == "cut_zone":
+        if fault.action.startswith("cut_"):
             with self._cut_zone(f"voter_fleet_{index}_{number}"):
                 self._stopped.wait(fault.seconds)
         else:
