@@ -64,7 +64,7 @@ class Shard:
                 await asyncio.sleep(max(0.0, start_time - time.time()))
                 lag_seconds = time.time() - start_time
                 self._max_start_lag_seconds = max(self._max_start_lag_seconds, lag_seconds)
-                if voter not in self._visits:
+                if voter is not None and voter not in self._visits:
                     self._visits[voter] = tasks.create_task(
                         self._record_visit(start_time, peak, voter, may_vote)
                     )
@@ -85,24 +85,40 @@ class Shard:
                     platform.close()
         self._log.counts.clear()
 
-    def _iterate_arrivals(self) -> Iterator[tuple[float, int, int, bool]]:
+    def _iterate_arrivals(self) -> Iterator[tuple[float, int, int | None, bool]]:
         """Yield a visit's start time, peak number, voter, and whether the phone may vote."""
         schedule, clock, now = self._schedule, self._results.clock, self._log.start_time
         deadline, rate = now + schedule.timeout_seconds, schedule.visits_per_second
         if schedule.initial_registration == "tickets":
             for voter in self._population.initial_voters:
+                while self._is_saturated():
+                    yield (now := time.time() + 0.01), 0, None, False
                 yield (now := now + self._random.expovariate(rate / self._count)), 0, voter, False
         clock.observe_stage(FIRST_STAGE, now)
         while clock.stage < compute_stage(schedule.round_count, False) and time.time() < deadline:
             number, rate = 0, schedule.visits_per_second
+            if self._is_closing():
+                rate = schedule.peak_visits_per_second
             for peak_number, peak in enumerate(schedule.peaks, 1):
                 if 0 <= now - clock.get_start_time(peak) < peak.seconds:
                     number, rate = peak_number, peak.factor * schedule.peak_visits_per_second
             if number:
                 voter = self._population.select_woken_voter(self._has_work)
+            elif self._is_saturated():
+                voter = None
             else:
                 voter = self._population.select_scheduled_voter(self._has_work)
             yield (now := now + self._random.expovariate(rate / self._count)), number, voter, True
+
+    def _is_saturated(self) -> bool:
+        return len(self._visits) * self._count >= self._schedule.max_running_visit_count
+
+    def _is_closing(self) -> bool:
+        """Estimate the fleet's votes from those of this shard."""
+        round_number, is_decided = divmod(self._results.clock.stage, 2)
+        vote_count = self._count * self._log.count_receipts(round_number)
+        minimum = self._schedule.closing_vote_share * self._results.registered_count
+        return not is_decided and vote_count > minimum
 
     def _has_work(self, voter: int) -> bool:
         is_finished = self._finished_stages.get(voter, 0) >= self._results.clock.stage

@@ -40,6 +40,7 @@ _SHARED_PAYLOAD = b"shared"  # the labels are in `SharedResults`
 class SharedResults:
     def __init__(self, plan: Plan, server_list: ServerList, log: PhoneLog) -> None:
         self.clock, self.task = StageClock(), plan.task
+        self.registered_count = plan.phone_count  # of the newest result
         self._server_list, self._log = server_list, log
         self._codecs = {0: PayloadCodec(self.task)}  # by the round of the base
         self.verify_answer = lru_cache(maxsize=1_024)(self._verify_answer)
@@ -57,6 +58,8 @@ class SharedResults:
         is_final, now = isinstance(result, FinalResult), time.time()
         self._log.results.setdefault(CertifiedResult.describe_result(result), now)
         self.clock.observe_stage(compute_stage(result.round_number - 1, True) + is_final, now)
+        if result.round_number >= self.clock.stage // 2 - 1:
+            self.registered_count = result.registered_count
         return HeldResult(certificate, _SHARED_PAYLOAD), result
 
     def _decode_labels(self, result: Result, base_round: int, payload: bytes) -> None:

@@ -138,6 +138,9 @@ class PhoneLog:
             self._receipt_times[round_number].append(time.time())
         column[position] = min(attempt, 255)
 
+    def count_receipts(self, round_number: int) -> int:
+        return len(self._receipt_times[round_number])
+
     def add_participation(self, round_number: int, voter: int, is_counted: bool) -> None:
         column, position = self._locate_phone("participations", round_number, voter)
         column[position] |= COUNTED if is_counted else NOT_COUNTED

@@ -56,7 +56,12 @@ class Schedule(Struct, kw_only=True, forbid_unknown_fields=True):
     round_count: Count = 1
     timeout_seconds: Positive = 900.0  # of the whole load
     visits_per_second: Positive = 300.0  # outside the peaks; it sets the speed of the virtual clock
+    # Outside the peaks, the virtual clock stops while this many visits run. Peaks have no limit.
+    max_running_visit_count: Count = 1_000
     peak_visits_per_second: Positive = 170.0
+    # From the votes of this share of the registered phones to the decision, visits have the peak's
+    # rate instead of `visits_per_second`.
+    closing_vote_share: Share = 1.0
     peaks: list[Peak] = []
     faults: list[Fault] = []
     zone_count: Count = 3  # server i is in zone i mod `zone_count`

@@ -84,6 +84,8 @@ def _describe_round(run: Run, visits: Visits, number: int) -> dict[str, Any]:
         "last_receipt_to_decision_s": decided_time - counted_times[-1],
         "cpu_ms_per_vote": 1e3 * voting_seconds / vote_count,
         "cpu_ms_per_confirming_visit": 1e3 * confirming_seconds / max(1, is_confirming.sum()),
+        "decided_at_s": decided_time - run.shards[0].start_time,
+        "final_at_s": final_time - run.shards[0].start_time,
         "last_vote_cost_ratio": last_cost / max(first_cost, 0.01),
     }
 
