@@ -24,7 +24,7 @@ from benchmarks.voter_fleet.load import start_shards
 from benchmarks.voter_fleet.network import Network
 from benchmarks.voter_fleet.schedule import SCHEDULE_DIRECTORY, Plan, load_schedule
 from benchmarks.voter_fleet.server import Supervisor, get_server_path
-from benchmarks.voter_fleet.summary import summarize_run
+from benchmarks.voter_fleet.summary import format_timeline, summarize_run
 from benchmarks.voter_fleet.votes import FleetVotes
 
 NAMESPACE_VARIABLE = "VOTER_FLEET_NAMESPACE"
@@ -71,7 +71,8 @@ def drive_phones(network: Network, votes: FleetVotes, arguments: argparse.Namesp
     return not any(process.exitcode for process in processes)
 
 
-def print_summary(run: Run) -> bool:
+def print_summary(run: Run, output: Path) -> bool:
+    (output / "timeline.tsv").write_text(format_timeline(run))
     details, summary = summarize_run(run)
     for item in (*details, summary):
         print(json.dumps(item), flush=True)
@@ -97,8 +98,7 @@ def run_locally(plan: Plan, arguments: argparse.Namespace) -> bool:
     try:
         for supervisor in supervisors:
             supervisor.start()
-        deadline = time.monotonic() + plan.schedule.timeout_seconds
-        if drive_phones(network, votes, arguments) and time.monotonic() < deadline:
+        if drive_phones(network, votes, arguments):
             deadline = time.monotonic() + RECORD_TIMEOUT_SECONDS
             while time.monotonic() < deadline and any(
                 supervisor.is_alive() and not (output / f"server-{index}.record").exists()
@@ -111,7 +111,7 @@ def run_locally(plan: Plan, arguments: argparse.Namespace) -> bool:
         for supervisor in supervisors:
             supervisor.join()
     os.sched_setaffinity(0, cores)
-    return print_summary(Run.read_records(output, votes))
+    return print_summary(Run.read_records(output, votes), output)
 
 
 def run_in_namespace(arguments: argparse.Namespace) -> bool:
@@ -137,7 +137,7 @@ def run_command(plan: Plan, arguments: argparse.Namespace) -> bool:
     elif arguments.command == "drive":
         return drive_phones(Network(plan), FleetVotes(plan), arguments)
     elif arguments.command == "merge":
-        return print_summary(Run.read_records(output))
+        return print_summary(Run.read_records(output), output)
     else:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         return run_locally(plan, arguments)

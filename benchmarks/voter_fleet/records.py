@@ -103,7 +103,7 @@ class ServerRecord(Struct, kw_only=True):
     index: int
     core_count: int
     ready_seconds: float | None = None  # from the first start
-    cpu_samples: list[tuple[float, float]] = []  # Unix time, and CPU seconds of all its processes
+    samples: list[tuple[float, float, int]] = []  # Unix time, CPU seconds, peak memory bytes
     peak_memory_bytes: int = 0  # until the last round is final
     peak_read_memory_bytes: int = 0  # including the checker's reads of all tallies
     peak_disk_bytes: int = 0

@@ -63,7 +63,7 @@ class Supervisor:
         self._stopped = threading.Event()
 
     def run_server(self) -> None:
-        """Write the record once the last round is final, and serve the others until SIGTERM."""
+        """Write the record once the load has ended, and serve the others until SIGTERM."""
         for number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(number, lambda *_: self._stopped.set())
         self._start_process()
@@ -73,8 +73,7 @@ class Supervisor:
         for thread in threads:
             thread.start()
         try:
-            last_stage = compute_stage(self._plan.schedule.round_count, False)
-            while self._clock.stage < last_stage and not self._stopped.wait(POLL_SECONDS):
+            while not (self._has_load_ended() or self._stopped.wait(POLL_SECONDS)):
                 pass
             time.sleep(2 * SAMPLE_SECONDS)
             self._record.peak_memory_bytes = self._record.peak_read_memory_bytes
@@ -87,6 +86,13 @@ class Supervisor:
             for thread in threads:
                 thread.join()
             self._kill_process()
+
+    def _has_load_ended(self) -> bool:
+        schedule, start_time = self._plan.schedule, self._clock.start_times.get(FIRST_STAGE, np.inf)
+        is_late = (
+            time.time() > start_time + schedule.timeout_seconds + schedule.visit_timeout_seconds
+        )
+        return is_late or self._clock.stage >= compute_stage(schedule.round_count, False)
 
     def _start_process(self) -> None:
         command = [sys.executable, "-m", "tallynet", "peer", "run", self._path]
@@ -121,7 +127,11 @@ class Supervisor:
         while not self._stopped.wait(POLL_SECONDS):
             if (process := self._process) and process.poll() is not None and self._process:
                 self._record.errors.append(f"it has exited with status {process.returncode}")
-                self._stopped.set()
+                self._kill_process()
+                if self._record.ready_seconds is None:
+                    self._stopped.set()
+                else:
+                    self._start_process()
             with contextlib.suppress(OSError, http.client.HTTPException):
                 self._status = status = json.loads(self._send_request("/v1/status", 5.0))
                 if status["state"] == "ready":
@@ -138,7 +148,7 @@ class Supervisor:
     def _sample_usage(self) -> None:
         record = self._record
         while not self._stopped.wait(SAMPLE_SECONDS):
-            is_slow_sample, sizes = len(record.cpu_samples) % SLOW_SAMPLE_STRIDE == 0, [0]
+            is_slow_sample, sizes = len(record.samples) % SLOW_SAMPLE_STRIDE == 0, [0]
             with contextlib.suppress(psutil.Error, FileNotFoundError, ProcessLookupError):
                 if (process := self._process) is not None:
                     root = psutil.Process(process.pid)
@@ -150,7 +160,7 @@ class Supervisor:
                         sizes.append(sizes[-1] + children_pss)
                         record.peak_disk_bytes = max(record.peak_disk_bytes, self._measure_disk())
             record.peak_read_memory_bytes = max(record.peak_read_memory_bytes, *sizes)
-            record.cpu_samples.append((time.time(), sum(self._cpu_seconds.values())))
+            record.samples.append((time.time(), sum(self._cpu_seconds.values()), max(sizes)))
 
     def _measure_disk(self) -> int:
         output = subprocess.run(["du", "-sB1", self._path], capture_output=True, check=False).stdout

@@ -9,6 +9,7 @@ from benchmarks.harness.workload import compute_quorum
 from benchmarks.voter_fleet.checks import Run, list_failures
 from benchmarks.voter_fleet.records import OUTCOMES, decode_times
 
+TIMELINE_SECONDS = 5
 RECOVERY_SECONDS = 10.0  # a fault's window lasts this long after the fault is undone
 COMPARED_VOTE_SHARE = 0.2  # the first and the last votes of a round
 
@@ -49,8 +50,29 @@ class Visits:
 
 def measure_cpu_seconds(run: Run, start_time: float, end_time: float) -> np.ndarray:
     """Return those of each server."""
-    samples = (np.array(server.cpu_samples).T for server in run.servers)
+    samples = (np.array(server.samples).T[:2] for server in run.servers)
     return np.array([np.ptp(np.interp([start_time, end_time], *columns)) for columns in samples])
+
+
+def format_timeline(run: Run) -> str:
+    """Return a table with the visits that start in each interval, and the servers' usage in it."""
+    visits, first_time = Visits(run), min(shard.start_time for shard in run.shards)
+    lines = ["second\tvisits/s\tvotes/s\tp50_s\tp99_s\tmax_peak_MB\tCPU percent of each server"]
+    for start in np.arange(first_time, visits.start_times.max(), TIMELINE_SECONDS):
+        stop = start + TIMELINE_SECONDS
+        is_selected = (visits.start_times >= start) & (visits.start_times < stop)
+        outcomes, figures = visits.outcomes[is_selected], visits.describe_visits(is_selected)
+        sizes = [m for s in run.servers for t, _, m in s.samples if start <= t < stop]
+        columns = [
+            round(start - first_time),
+            len(outcomes) // TIMELINE_SECONDS,
+            np.count_nonzero(outcomes == OUTCOMES.index("voted")) // TIMELINE_SECONDS,
+            *(f"{figures.get(name, 0):.2f}" for name in ("p50_s", "p99_s")),
+            max(sizes, default=0) // 10**6,
+            *(100 * measure_cpu_seconds(run, start, stop) / TIMELINE_SECONDS).astype(int),
+        ]
+        lines.append("\t".join(map(str, columns)))
+    return "\n".join(lines) + "\n"
 
 
 def _describe_round(run: Run, visits: Visits, number: int) -> dict[str, Any]:
