@@ -3,8 +3,9 @@
 import hashlib
 import multiprocessing
 from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Self
 
@@ -69,11 +70,12 @@ class Run:
         """Derive the vote of each published participant from the seed again."""
         global _inherited
         _inherited, hashes = (self.votes, RowHasher(self.plan)), {}
-        with multiprocessing.get_context("fork").Pool(min(8, len(self.shards))) as pool:
+        context = multiprocessing.get_context("fork")
+        with ProcessPoolExecutor(min(8, len(self.shards)), context) as pool:
             for number, served in self.rounds.items():
                 voters = served.list_participants()
                 batches = np.array_split(voters, len(voters) // HASHED_BATCH_SIZE + 1)
-                hashes[number] = sum(pool.starmap(_hash_batch, ((number, b) for b in batches)))
+                hashes[number] = sum(pool.map(partial(_hash_batch, number), batches))
         return hashes
 
     def select_voters(self, number: int, select: Callable[[RoundLog], np.ndarray]) -> np.ndarray:

@@ -112,7 +112,10 @@ class Network:
         del self.genesis
 
     def create_tls_context(self) -> ssl.SSLContext:
-        return ssl.create_default_context(cadata=self._authority.tls_root)
+        context = ssl.create_default_context(cadata=self._authority.tls_root)
+        if (group := self.plan.schedule.tls_group) is not None:
+            context.set_ecdh_curve(group)
+        return context
 
     def issue_ticket(self, voter: int) -> bytes:
         """Return what the application's backend would send to that phone."""

@@ -77,6 +77,9 @@ class Schedule(Struct, kw_only=True, forbid_unknown_fields=True):
     visit_timeout_seconds: Positive = 60.0
     interrupted_visit_share: Share = 0.02
     unjittered_phone_share: Share = 0.1  # these always wait for the whole backoff
+    # The phones' TLS key share. Unset, this machine's OpenSSL chooses it, and may take P-384, which
+    # costs a server 2.5 ms more than Android's "X25519". See journal/decisions/voter-fleet.md.
+    tls_group: Literal["X25519", "prime256v1", "secp384r1"] | None = None
     backlog: Count | None = None  # of a phone that has visited before; a new one passes 1
 
     model_count: Annotated[int, Meta(ge=64)] = 256  # see `votes.py`

@@ -165,6 +165,7 @@ def summarize_run(run: Run) -> tuple[list[dict[str, Any]], dict[str, Any]]:
         "abort_count": sum(len(served.aborted_attempts) for served in run.rounds.values()),
         "failed_visit_count": np.count_nonzero(visits.is_failed),
         "phones": run.plan.phone_count,
+        "tls_group": schedule.tls_group,
         "seed": run.plan.seed,
         "final_round_count": len(rounds),
         "days": np.mean([shard.day_count for shard in run.shards]),
