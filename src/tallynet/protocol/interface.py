@@ -27,7 +27,7 @@ class Table(enum.IntEnum):
     QUORUM_TIME = 9  # index 0: a round, and since when it has waited for the participation target
     CHOSEN = 10  # by height: the hash of a decision that is chosen, and not announced yet
     DUPLICATE_INDICES = 11  # index 0: the indices for which this peer has refused a second key
-    # Index 0: the hash of the last `Final` decision, and its confirmations. Index 1: a round, and
+    # Index 0: the hash of the last `Final` decision, and its confirmations. Index 2: a round, and
     # when this peer saw its confirmations end.
     CONFIRMATIONS = 12
     FETCHED_DECISION = 13  # by height: one that a catch-up has fetched, and not applied yet
