@@ -139,7 +139,7 @@ def _read_tally(
 
 def _has_quorum(client: Client) -> bool:
     try:
-        return client.get_status().cause not in ("isolated", "no_quorum")
+        return client.get_status().cause not in ("isolated", "no_quorum", "version_mismatch")
     except PeerUnreachableError:
         return False
 

@@ -33,7 +33,7 @@ from tallynet.cluster.roster_file import read_roster
 from tallynet.cluster.status import PeerReport, collect_cluster_status
 from tallynet.cluster.table import DEFAULT_ENCODING
 from tallynet.consensus.quorum import count_decision_quorum
-from tallynet.formatting import format_count, format_peers
+from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.handover import format_ranges, merge_ranges
 from tallynet.protocol.records.registry import compute_share
@@ -227,11 +227,6 @@ def print_status(selection: Cluster, as_json: bool) -> None:
             )
     statuses = [peer.status for peer in status.peers if peer.status]
     _print_lost_rounds(statuses)
-    if too_old := {index for item in statuses for index in item.too_old_peers}:
-        version = max(item.cluster_version for item in statuses)
-        click.echo(
-            f"The release on {format_peers(too_old)} is too old for cluster version {version}."
-        )
     state_counts = Counter(map(_describe_state, status.peers))
     click.echo(f"\nPeers: {', '.join(f'{n} {state}' for state, n in state_counts.most_common())}.")
     if status.accuracy:

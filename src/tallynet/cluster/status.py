@@ -88,6 +88,8 @@ def collect_cluster_status(cluster: Cluster) -> ClusterStatus:
         return ClusterStatus(None, None, _explain_silence(len(peers)), peers)
     best = max(statuses, key=_rank_status)
     best = _refresh_vote_count(best, next(peer for peer in results if peer.index == best.peer))
+    too_old_peers = sorted({index for status in statuses for index in status.too_old_peers})
+    best = attach_diagnosis(replace(best, too_old_peers=too_old_peers), time.time())
     current_round = RoundStatus(
         best.last_final_round + 1,
         best.attempt,
@@ -117,8 +119,7 @@ def _refresh_vote_count(status: PeerStatus, peer: PeerEntry) -> PeerStatus:
     if attendance.round != status.last_final_round + 1:
         return status
     vote_count = sum(cohort.vote_count for cohort in attendance.cohorts.values())
-    progress = replace(status.progress, vote_count=vote_count)
-    return attach_diagnosis(replace(status, progress=progress), time.time())
+    return replace(status, progress=replace(status.progress, vote_count=vote_count))
 
 
 def _rank_status(status: PeerStatus) -> tuple[int, ...]:

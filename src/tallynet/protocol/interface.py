@@ -111,6 +111,7 @@ Cause = Literal[
     "diverged",  # the peers around this one have another chain of decisions
     "not_registered",
     "isolated",
+    "version_mismatch",  # it is isolated or has no quorum, and has met peers of another release
     "no_quorum",
     "no_storage_quorum",  # too few servers are reachable to store or supply the round's sum
     "catching_up",

@@ -202,6 +202,12 @@ class Driver(PeerDriver):
             cause, reason = self._exclusion, EXCLUSION_REASONS[self._exclusion]
         elif self.storage_error is not None:
             cause, reason = "storage_failing", f"this peer cannot write: {self.storage_error}"
+        elif status.cause in ("isolated", "no_quorum") and (
+            mismatch := self.transport.authenticator.describe_mismatch()
+        ):
+            reason = f"{status.progress.reason}, and some run another release: {mismatch}"
+            progress = replace(status.progress, reason=reason)
+            return replace(status, progress=progress, cause="version_mismatch")
         else:
             return status
         progress = replace(status.progress, reachable_count=0, reason=reason)

@@ -1,6 +1,7 @@
 """Who may connect: the cleartext preamble, the Noise IK handshake and the check of membership."""
 
 import struct
+import time
 from collections.abc import Callable, Mapping
 from typing import Literal, Protocol, TypeVar
 
@@ -21,6 +22,7 @@ SUPPORTED_VERSIONS = range(OLDEST_VERSION, NEWEST_VERSION + 1)
 _PREAMBLE = struct.Struct(">4sBB8sII")
 _NETWORK_OFFSET = 6
 PREAMBLE_BYTES = _PREAMBLE.size
+MISMATCH_LIFETIME_SECONDS = 90.0  # above the longest delay between two dials
 _MAGIC = b"TALY"
 _INVALID_MESSAGE = "the handshake message is invalid or is meant for another key"
 
@@ -109,6 +111,7 @@ class Authenticator:
         `report_too_old_peer` gets a peer, which can be this one, and the version that it lacks.
         """
         self._report_too_old_peer = report_too_old_peer
+        self._mismatch, self._mismatch_expiry = "", 0.0
         self._versions = versions
         self.member = member
         self.get_membership = get_membership
@@ -136,8 +139,10 @@ class Authenticator:
             raise WireError("the remote side is not a tallynet peer")
         is_same_network = preamble[_NETWORK_OFFSET:] == self.preamble[_NETWORK_OFFSET:]
         version = min(self._versions[-1], _decode_versions(preamble)[-1])
-        if not is_same_network or version < FIRST_CLUSTER_VERSION:
+        if not is_same_network:
             raise WireError(self._describe_difference(preamble))
+        if version < FIRST_CLUSTER_VERSION:
+            raise self._record_mismatch(preamble)
 
     def find_version_refusal(self, peer: int, preamble: bytes, cluster_version: int) -> str:
         """Return "" to accept the authenticated `peer`, whose chain has `cluster_version`."""
@@ -153,7 +158,16 @@ class Authenticator:
                     f"{index} supports up to version {newest}"
                 )
         has_common_version = any(version in versions for version in self._versions)
-        return "" if has_common_version else self._describe_difference(preamble)
+        return "" if has_common_version else str(self._record_mismatch(preamble))
+
+    def describe_mismatch(self) -> str:
+        """Return how a peer with no common version differed, if one was refused recently."""
+        return self._mismatch if time.monotonic() < self._mismatch_expiry else ""
+
+    def _record_mismatch(self, preamble: bytes) -> WireError:
+        self._mismatch = self._describe_difference(preamble)
+        self._mismatch_expiry = time.monotonic() + MISMATCH_LIFETIME_SECONDS
+        return WireError(self._mismatch)
 
     def _describe_difference(self, preamble: bytes) -> str:
         return (

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tallynet.consensus.quorum import count_required_confirmations
-from tallynet.formatting import format_duration
+from tallynet.formatting import format_duration, format_peers
 from tallynet.protocol.interface import Cause, Status
 from tallynet.runtime.api.bodies import Health, PeerStatus
 
@@ -30,6 +30,8 @@ REMEDIES: Mapping[Cause, str] = {
     "not_registered": "Keep it running; a quorum must be online. If this lasts, run `tallynet keys "
     "submit` for its signing key or, if the ledger lacks that key, make a new membership request.",
     "isolated": "Restore this peer's connectivity, or start the peers that accept connections.",
+    "version_mismatch": "Install the same release on every always-on peer, by the upgrade steps "
+    "of its changelog, and start those that are down.",
     "no_quorum": "Start or reconnect the missing peers. If their data is gone for good, see "
     "`tallynet cluster recover`.",
     "no_storage_quorum": "Start or reconnect the unreachable servers, or remove them.",
@@ -56,6 +58,12 @@ class Diagnosis(NamedTuple):
 
 def diagnose_status(status: PeerStatus, unix_time: float) -> Diagnosis:
     remedy, pace = REMEDIES[status.cause], status.pace
+    if status.too_old_peers:
+        advice = (
+            f"The release on {format_peers(status.too_old_peers)} is too old for cluster version "
+            f"{status.cluster_version}; install the current one there."
+        )
+        remedy = advice if status.cause == "deciding" else f"{advice} {remedy}"
     if status.cause not in HEALTHY_CAUSES:
         return Diagnosis("blocked", remedy)
     if _has_open_ended_wait(status) and pace.last_advance_time and pace.stall_seconds:
