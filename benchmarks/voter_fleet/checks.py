@@ -54,6 +54,7 @@ class Run:
                 f"{directory} has the records of {len(servers)} servers and {len(shards)} shards"
             )
         servers.sort(key=lambda server: server.index)
+        shards.sort(key=lambda shard: shard.shard)
         return cls(plan := shards[0].plan, servers, shards, votes or FleetVotes(plan))
 
     @property
@@ -95,7 +96,7 @@ def check_completeness(run: Run) -> Iterator[str]:
     plan = run.plan
     if [server.index for server in run.servers] != list(range(plan.server_count)):
         yield f"the records are of the servers {[server.index for server in run.servers]}"
-    if (indices := sorted(s.shard for s in run.shards)) != list(range(run.shards[0].shard_count)):
+    if (indices := [s.shard for s in run.shards]) != list(range(run.shards[0].shard_count)):
         yield f"the records are of the shards {indices} of {run.shards[0].shard_count}"
     if any(record.plan != plan for record in (*run.servers, *run.shards)):
         yield "the records have different plans"

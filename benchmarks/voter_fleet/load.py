@@ -208,7 +208,7 @@ class Shard:
             counts=dict(log.counts),
             violations=log.violations,
             results=list(log.results.items()),
-            rounds=log.build_rounds(),
+            rounds=log.build_rounds(phone_count),
             last_visit_rounds=np.array([self._last_visit_rounds.get(v, 0) for v in voters], "u2"),
             visit_delays_ms=encode_times(self._start_times, log.start_time),
             visit_durations_ms=np.array(self._durations_ms, np.uint32),

@@ -145,11 +145,14 @@ class PhoneLog:
         column, position = self._locate_phone("participations", round_number, voter)
         column[position] |= COUNTED if is_counted else NOT_COUNTED
 
-    def build_rounds(self) -> dict[int, RoundLog]:
+    def build_rounds(self, phone_count: int) -> dict[int, RoundLog]:
         names = RoundLog.__struct_fields__[:3]
         return {
             number: RoundLog(
-                *(np.array(self._columns[name, number], np.uint8) for name in names),
+                *(
+                    np.array(self._columns[name, number].ljust(phone_count, b"\0"))
+                    for name in names
+                ),
                 encode_times(self._receipt_times[number], self.start_time),
             )
             for number in range(1, self.plan.schedule.round_count + 1)
