@@ -26,10 +26,13 @@ each from one holder ([background work](../decisions/background-work.md)). Chunk
 
 Both cases of that test, now `test_round_outlasts_a_long_recovery`, passed with the limit of 90 s when the fix landed. `test_fold_and_repair_queue_under_a_second_on_a_thin_link` in `tests/simulation/test_background_work.py` checks the queue itself.
 
-## Still open
+## A second cause: downloads by phones
 
-The case with 3 servers fails again on `dae50440`, and is a strict expected failure with its limits unchanged. The cause is not the fold: it also fails with the folds of final rounds switched off.
-After the Final, the phones download their labels (19 KB each) from one gateway, whose queue stays at 26 to 36 s. Their requests time out and are repeated while the first answers are still queued,
-so two gateways send about 750 KB of `PhoneAnswer`, over twice the labels' size. The wiped server's poll for its proof of freshness waits in those queues.
+The case with 3 servers failed again once phones used the gateways, also with the folds of final rounds switched off. All 17 phones asked for their labels (17 KB each) at once, and a gateway queued
+26 to 36 s of answers. Its signatures waited in the same queue, so certificates timed out, and the phones repeated their downloads at the other gateway. The two sent about 750 KB, and the wiped server's poll waited behind that.
 
-The commit that exposed it was not identified. A likely fix, not tried: a gateway paces its label answers by its link, and drops a request whose answer is still pending.
+A gateway now sends labels at three quarters of its registered rate, and answers 503 with `Retry-After` while more than 0.5 s of them is queued (`roles/gateway/label_pacer.py`).
+They then send 202 KB until that server is ready, 42 s after the round's decision is known (simulated). The expected failure passes with its limits unchanged.
+
+- Only uplinks below 512 kbit/s are paced. The measurement is capped at 8 Mbit/s, and at 8 times what one round trip proves, so it can register a distant gigabit server with 5 Mbit/s.
+- Holding the answers instead would need a queue and a timer, and phones would not move to an idle gateway.

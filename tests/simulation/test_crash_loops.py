@@ -6,7 +6,6 @@ from tallynet.protocol.genesis import Settings
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
-from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -65,16 +64,7 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
         (5, 1, 40),
         (7, 3, 20),
         (7, 1, 40),
-        pytest.param(
-            3,
-            2,
-            15,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=ViolationError,
-                reason="hang-222: repeated label downloads saturate the gateways",
-            ),
-        ),
+        (3, 2, 15),
     ],
 )
 def test_round_outlasts_a_long_recovery(server_count, server, uptime_seconds):

@@ -17,6 +17,7 @@ from tallynet.protocol.roles.gateway.answers import Answer, CertificateCallback,
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subject
 from tallynet.protocol.roles.gateway.evidence import Evidence
+from tallynet.protocol.roles.gateway.label_pacer import LabelPacer
 from tallynet.protocol.roles.gateway.parameters import Parameters, parse_parameters
 from tallynet.protocol.roles.gateway.phone_votes import PhoneVotes
 from tallynet.protocol.roles.gateway.presence import PhonePresence
@@ -96,6 +97,7 @@ class Routes:
         self.handle_read: ReadHandler | None = None  # the driver sets it
         self._read_limiter = RateLimiter("reads of a phone", READS_PER_SECOND, READ_BURST)
         self._uploads = PartialUploads()
+        self._pacer = LabelPacer(environment, history)
         self._phone_limiter = RateLimiter(
             "requests of a phone", PHONE_REQUESTS_PER_SECOND, PHONE_REQUEST_BURST
         )
@@ -344,6 +346,8 @@ class Routes:
     def _send_certificate(
         self, request: _Request, outcome: Signed | RefusalError, **sections: Any
     ) -> None:
+        if isinstance(outcome, Signed) and (payload := sections.get("payload")):
+            outcome = self._pacer.reserve_uplink(len(payload)) or outcome
         if isinstance(outcome, RefusalError):
             request.send_answer(outcome.answer)
         else:

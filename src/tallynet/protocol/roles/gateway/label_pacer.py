@@ -1,0 +1,36 @@
+"""Limits the labels that a gateway with a thin uplink has queued for phones.
+
+Without it, the signatures and the heartbeats wait behind every download, so requests time out and
+phones repeat their downloads elsewhere. A faster uplink is not limited, because its measured rate
+can be far below the true one. See journal/bugs/hang-222-fold-delays-the-catch-up.md.
+"""
+
+import math
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.placement.placement import estimate_upload_seconds, has_low_bandwidth
+from tallynet.protocol.roles.gateway.answers import RefusalError
+
+MAX_QUEUE_SECONDS = 0.5  # before an answer
+UPLINK_SHARE = 0.75  # the rest is for the headers of packets, and for the messages to peers
+
+
+class LabelPacer:
+    def __init__(self, environment: Environment, history: History) -> None:
+        self._clock = environment.clock
+        self._index = environment.identity.index
+        self._history = history
+        self._idle_time = -math.inf  # when the last answer has left the uplink
+
+    def reserve_uplink(self, byte_count: int) -> RefusalError | None:
+        """Return the refusal, if earlier answers are still queued."""
+        member, now = self._history.epoch.registry.find_member(self._index), self._clock.now
+        if member is None or not (member.uplink_kbps and has_low_bandwidth(member)):
+            return None
+        if (delay := self._idle_time - now) > MAX_QUEUE_SECONDS:
+            message = f"labels for other phones fill the uplink of {member.uplink_kbps} kbit/s"
+            return RefusalError("overloaded", message, math.ceil(delay - MAX_QUEUE_SECONDS))
+        seconds = estimate_upload_seconds(member, byte_count) / UPLINK_SHARE
+        self._idle_time = max(now, self._idle_time) + seconds
+        return None
