@@ -1,11 +1,15 @@
 """The rules of a visit, for each implementation of a phone."""
 
+import json
+import logging
 import time
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tallynet.phone import Application
+from tallynet.runtime.logs import JsonFormatter
 from tallynet.voter_protocol import statements as s
 from tallynet.voter_protocol.bodies import encode_body
 from tests.clients.mock_network import (
@@ -16,6 +20,7 @@ from tests.clients.mock_network import (
     generate_vector,
     serve_mock_network,
 )
+from tests.clients.phones import PythonPhone
 
 VOTE, OTHER_VOTE = generate_vector(50), generate_vector(51)
 
@@ -55,6 +60,18 @@ def test_visit_has_at_most_two_round_trips_and_shows_only_final_labels(network, 
     assert (state_request.query["decided"], vote_request.body.transfer.base_round) == ("1", 1)
     assert np.array_equal(phone.read_labels(1), network.labels[1].vector)
     assert np.array_equal([network.votes[1], network.votes[2]], [VOTE, OTHER_VOTE])
+
+
+def test_log_of_a_python_phone_has_a_fixed_event_for_each_failure(network, tmp_path, caplog):
+    network.enroll_phone(phone := PythonPhone(tmp_path / "phone", TASK))
+    refuse_requests(network, "state", 503, "unavailable")
+    with caplog.at_level(logging.INFO, "tallynet"):
+        phone.run_visit()
+        Application().report_violation("a fork", [b"\1"])
+
+    failure, violation = (json.loads(JsonFormatter(0).format(item)) for item in caplog.records)
+    assert (failure["event"], failure["code"]) == ("gateway_request_failed", "unavailable")
+    assert (violation["event"], violation["certificates"]) == ("promise_violated", ["01"])
 
 
 def test_backlog_skips_earlier_rounds(network, phone):

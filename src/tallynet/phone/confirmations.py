@@ -1,8 +1,7 @@
 """`PUT /v1/confirmation`: confirms stored results, checks receipts, and reports forks."""
 
-from tallynet.phone.interface import logger
 from tallynet.phone.platform import ServerError
-from tallynet.phone.session import SERVER_ERRORS, Session
+from tallynet.phone.session import SERVER_ERRORS, Session, log_failure
 from tallynet.phone.state import decode_result
 from tallynet.voter_protocol.bodies import Body
 from tallynet.voter_protocol.certificates import Signed, VerificationError, is_receipt_violated
@@ -56,7 +55,7 @@ class Confirmer:
             try:
                 await self._session.send_request(url, "confirmation", request)
             except SERVER_ERRORS as error:
-                logger.info("%s: %s", url, error)
+                log_failure(url, error)
 
     def _sign_confirmation(self, result: Result) -> Signed:
         fields = result.round_number, self._session.state.voter, result.decision_hash

@@ -47,7 +47,10 @@ class Application:
 
     def report_violation(self, description: str, certificates: Sequence[bytes]) -> None:
         """`certificates`, each an encoded `Signed`, prove that the servers broke a promise."""
-        logger.error("%s: %s", description, " ".join(item.hex() for item in certificates))
+        encoded = [item.hex() for item in certificates]
+        fields = {"event": "promise_violated", "reason": description, "certificates": encoded}
+        # A handler that prints no fields must not lose the proof.
+        logger.error("%s: %s", description, " ".join(encoded), extra={"fields": fields})
 
 
 class LabelStore(Application, abc.ABC):

@@ -5,9 +5,10 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from tallynet.phone.failover import Failover
-from tallynet.phone.interface import Application, logger
+from tallynet.phone.interface import Application
 from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS, HttpRequest, Platform, ServerError
 from tallynet.phone.state import PhoneState
+from tallynet.runtime.logs import log_info
 from tallynet.voter_protocol.bodies import (
     MAX_LIST_COUNT,
     Body,
@@ -29,6 +30,14 @@ SERVER_ERRORS = (ServerError, FormatError, VerificationError)
 
 _ServerStatement = TypeVar("_ServerStatement", bound=ServerStatement)
 _Result = TypeVar("_Result")
+
+
+def log_failure(url: str, error: Exception) -> ServerError:
+    """Return `error`, which is one of `SERVER_ERRORS`, with a code."""
+    if not isinstance(error, ServerError):
+        error = ServerError("invalid_answer", str(error))
+    log_info("gateway_request_failed", remote=url, code=error.code, reason=error.message)
+    return error
 
 
 class RoundsReplacedError(Exception):
@@ -61,10 +70,7 @@ class Session:
             except RoundsReplacedError:
                 continue
             except SERVER_ERRORS as error:
-                logger.info("%s: %s", url, error)
-                if not isinstance(error, ServerError):
-                    error = ServerError("invalid_answer", str(error))
-                self.failover.record_failure(url, error, len(self.list_urls()))
+                self.failover.record_failure(url, log_failure(url, error), len(self.list_urls()))
         return None
 
     async def send_request(

@@ -5,10 +5,10 @@ from http import HTTPStatus
 
 from tallynet.client import InvalidVoteError, convert_vote
 from tallynet.phone.confirmations import Confirmer
-from tallynet.phone.interface import Outcome, logger
+from tallynet.phone.interface import Outcome
 from tallynet.phone.platform import ServerError
 from tallynet.phone.results import describe_labels, fetch_state
-from tallynet.phone.session import SERVER_ERRORS, Session
+from tallynet.phone.session import SERVER_ERRORS, Session, log_failure
 from tallynet.phone.state import StoredVote, decode_result
 from tallynet.phone.votes import VoteUploader
 from tallynet.tally.labels import Labels
@@ -110,7 +110,7 @@ class Visit:
             if self._state.unchecked is not None:
                 await self._confirmer.confirm_result(url, self._state.unchecked.result)
         except SERVER_ERRORS as error:
-            logger.info("%s: %s", url, error)
+            log_failure(url, error)
 
     async def _submit_vote(self, url: str, status: Status) -> Outcome:
         if (vote := self._state.vote or self._store_new_vote(status)) is None:
