@@ -5,7 +5,7 @@ import hashlib
 from tallynet.phone.interface import FinalLabels
 from tallynet.phone.platform import ServerError
 from tallynet.phone.session import Session
-from tallynet.phone.state import Download, HeldResult, PhoneState
+from tallynet.phone.state import Download, HeldResult, PhoneState, decode_result
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import Vector
 from tallynet.voter_protocol.bodies import Body, Status, require_section
@@ -15,11 +15,21 @@ from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import DecidedResult, FinalResult, Result
 
 
-async def fetch_state(session: Session, url: str, backlog: int | None) -> Status:
-    """Store the answer's result or contradiction, and return its unsigned status."""
+async def fetch_state(
+    session: Session, url: str, backlog: int | None, verifies_chain: bool
+) -> Status:
+    """Store the answer's result or contradiction, and return its unsigned status.
+
+    With `verifies_chain`, an answer without the next result costs a request for the held one.
+    """
     state = session.state
     _, answer = await session.send_request(url, "state", None, _build_query(state, backlog))
     status = require_section(answer.status, "status")
+    is_next = (
+        answer.signed and decode_result(answer.signed).round_number == state.last_final_round + 1
+    )
+    if verifies_chain and not (is_next or state.contradiction):
+        await _verify_held_result(session, url, status)
     if state.contradiction is not None:
         return status
     if answer.signed is not None:
@@ -58,6 +68,17 @@ async def fetch_old_labels(
 def describe_labels(result: Result, labels: Labels) -> FinalLabels:
     counts = result.participant_count, result.registered_count
     return FinalLabels(result.round_number, *labels, result.decision_hash.hex(), *counts)
+
+
+async def _verify_held_result(session: Session, url: str, status: Status) -> None:
+    """Compare the newest held result with the servers' result of that round."""
+    state = session.state
+    held = state.decided_result or state.final_result
+    if held is not None and (number := held.statement.round_number) <= status.last_final_round:
+        certificate = await fetch_old_result(session, url, number)
+        if state.find_contradicted(decode_result(certificate)):
+            state.contradiction = certificate
+            session.save_state()
 
 
 def _verify_old_result(session: Session, answer: Body, round_number: int) -> tuple[Signed, Result]:

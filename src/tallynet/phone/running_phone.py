@@ -107,17 +107,17 @@ class RunningPhone:
         attempt = max(attempts, default=0)
         if round_number <= self.last_decided_round:
             return self._check_decided_vote(round_number, record, attempt)
-        if attempt >= self._attempt:
-            return VoteResult(VoteState.ACKNOWLEDGED, attempt)
         is_taken, stored_digest = self._stored_vote_state == "admitted", self._get_vote_digest()
+        if attempt >= self._attempt:
+            if stored_digest != digest:  # only a stored vector is sent again after an abort
+                self._store_vote(vector, digest)
+            return VoteResult(VoteState.ACKNOWLEDGED, attempt)
         if stored_digest is None and not is_taken:
-            task = self._credentials.task
-            payload = PayloadCodec(task).encode_payload(Labels(vector))
-            state.vote = vote = StoredVote(task, payload)
-            self._platform.write_state(state)
-            vote.is_sent, self._vote_digest = False, (vote, digest)
+            self._store_vote(vector, digest).is_sent = False
             self._request_visit()
-        elif stored_digest != digest:
+        elif stored_digest != digest and not (
+            state.vote and digest in state.vote.displaced_digests
+        ):
             if not (is_taken or attempt):  # after a restore, the receipt may name this vector
                 return VoteResult(VoteState.CATCHING_UP)
             return VoteResult(
@@ -156,6 +156,15 @@ class RunningPhone:
         failover = Failover(self._platform, self.hints, timeout_seconds, MAX_BACKOFF_SECONDS)
         key, _, shipped_list, _ = self._credentials
         return Session(self.state, shipped_list, key, self._labels, failover, self._platform)
+
+    def _store_vote(self, vector: Vector, digest: bytes) -> StoredVote:
+        task = self._credentials.task
+        vote = StoredVote(task, PayloadCodec(task).encode_payload(Labels(vector)))
+        if (old := self.state.vote) is not None and (old_digest := self._get_vote_digest()):
+            vote.receipt, vote.displaced_digests = old.receipt, (*old.displaced_digests, old_digest)
+        self.state.vote, self._vote_digest = vote, (vote, digest)
+        self._platform.write_state(self.state)
+        return vote
 
     def _get_vote_digest(self) -> bytes | None:
         if (vote := self.state.vote) is None:
@@ -259,6 +268,7 @@ class RunningPhone:
                 backlog=1,
                 status=self._find_current_status(),
                 accept_status=self._accept_status,
+                verifies_chain=True,
             )
             try:
                 outcome, self.refusal = await visit.run_steps(), None

@@ -55,6 +55,7 @@ class StoredVote(Struct):
     payload: bytes  # without a base
     receipt: Signed | None = None
     is_sent: bool = True  # a server may have a part of it
+    displaced_digests: tuple[bytes, ...] = ()  # of the round's earlier stored vectors
 
 
 class VoteRecord(Struct, array_like=True):

@@ -28,14 +28,17 @@ class Visit:
         backlog: int | None,
         status: Status | None = None,
         accept_status: Callable[[Status], None] = lambda _: None,
+        verifies_chain: bool = False,
     ) -> None:
         """`status` saves the first request, if a server has just sent it and it has nothing new.
 
         `accept_status` is called once the phone has all results of that status.
+        `verifies_chain` is for a phone that serves its stored results; see `fetch_state`.
         """
         self._session, self._state = session, session.state
         self._ticket, self._task, self._backlog = ticket, task, backlog
         self._status, self._accept_status = status, accept_status
+        self._verifies_chain = verifies_chain
         self._confirmer = Confirmer(session)
 
     async def run_steps(self) -> Outcome:
@@ -81,7 +84,7 @@ class Visit:
     async def _fetch_results(self, url: str) -> Status:
         state = self._state
         while True:
-            status = await fetch_state(self._session, url, self._backlog)
+            status = await fetch_state(self._session, url, self._backlog, self._verifies_chain)
             self._deliver_labels()
             is_current = status.last_decided_round <= state.last_final_round
             if is_current or state.decided_result or state.contradiction:

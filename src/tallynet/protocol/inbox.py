@@ -20,6 +20,7 @@ from tallynet.protocol.messages.monitoring import (
     Heartbeat,
     HeartbeatReply,
 )
+from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.source_priority import SourcePriority
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
@@ -39,6 +40,7 @@ class Inbox:
         meter: UplinkMeter,
         handle_tally_message: Handler,
         other_handlers: Handlers,
+        polls: ChainPolls | None,
     ) -> None:
         """`other_handlers` take their messages at any height too."""
         environment, history = services.environment, services.history
@@ -55,6 +57,7 @@ class Inbox:
         self._sources = sources
         self._membership = membership
         self._meter = meter
+        self._polls = polls
         handlers: Handlers = {
             **other_handlers,
             Ping: self._detector.handle_ping,
@@ -143,6 +146,8 @@ class Inbox:
             self._heartbeats.handle_quorum_proof()
         self._finality.handle_freshness_reply(reply)
         self._forwarder.handle_reply(reply)
+        if self._polls is not None:
+            self._polls.handle_reply(reply)
 
     def _handle_join_request(self, sender: int, request: JoinRequest) -> None:
         self._membership.handle_join_request(sender, request)

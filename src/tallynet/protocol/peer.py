@@ -269,6 +269,7 @@ class Peer:
             self._meter,
             self._height_states.handle_message,
             gateway_handlers | self._blobs.handlers | vote_id_handlers,
+            self.gateway.polls if self.gateway else None,
         )
         self._dispatcher = self._inbox.dispatcher
         self.requests = ClientRequests(

@@ -1,12 +1,16 @@
 """A device whose disk is from another chain, as if all other peers were restored from a backup."""
 
+import dataclasses
+
 import msgspec
 from msgspec.structs import replace
 
+from tallynet.phone.state import HeldResult
 from tallynet.protocol.interface import Key, Table, VoteState, WriteBatch
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision
 from tallynet.simulation.client import build_vote
-from tallynet.simulation.node import Environment, Hooks, Node, Process
+from tallynet.simulation.node import Hooks, Node, Process
+from tallynet.simulation.phone_peer import read_phone_state, write_phone_state
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
@@ -30,6 +34,34 @@ def fork_storage(storage: Storage, fork_height: int, salt: int) -> Storage:
     return fork
 
 
+def fork_phone_storage(storage: Storage, salt: int) -> Storage:
+    """Return a copy whose results have other hashes.
+
+    Their signatures are then invalid. Valid ones would be evidence, which stops every signer.
+    """
+
+    def fork_result(held: HeldResult | None) -> HeldResult | None:
+        if held is None:
+            return None
+        statement = replace(held.statement, decision_hash=salt.to_bytes(32)).encode_record()
+        return replace(held, certificate=replace(held.certificate, statement=statement))
+
+    fork, state = storage.copy_contents(), read_phone_state(storage)
+    assert state is not None
+    state.final_result = fork_result(state.final_result)
+    state.decided_result = fork_result(state.decided_result)
+    write_phone_state(fork, state)
+    return fork
+
+
+def has_chain(node: Node) -> bool:
+    """Return whether the disk has a decision or a result, of which a fork can differ."""
+    if not node.member.is_intermittent:
+        return node.storage.get_height() > BOOTSTRAP_HEIGHT
+    state = read_phone_state(node.storage)
+    return state is not None and bool(state.final_result or state.decided_result)
+
+
 def start_diverged_process(simulation: Simulation, peer: int) -> Process:
     """Run the stopped `peer` from a fork of its disk, until `peer` itself is started again.
 
@@ -37,10 +69,14 @@ def start_diverged_process(simulation: Simulation, peer: int) -> Process:
     """
     node, hooks = simulation.nodes[peer], Hooks()
     assert node.process is None
-    environment = Environment(simulation.scenario, simulation.scheduler, simulation.random, hooks)
+    environment = dataclasses.replace(node.environment, hooks=hooks, read_cpu_time=None)
     fork = Node(environment, node.member, node.host, list(node.contacts.values()))
     fork.is_diverged = True
-    fork.storage = fork_storage(node.storage, BOOTSTRAP_HEIGHT, simulation.random.getrandbits(60))
+    salt = simulation.random.getrandbits(60)
+    if node.member.is_intermittent:
+        fork.storage = fork_phone_storage(node.storage, salt)
+    else:
+        fork.storage = fork_storage(node.storage, BOOTSTRAP_HEIGHT, salt)
     simulation.network.attach_hooks(hooks)
     fork.start_process()
     assert fork.process is not None

@@ -14,7 +14,7 @@ from tallynet.protocol.messages.dispersal import Admission, StoreFragments
 from tallynet.protocol.messages.history import Decided
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.chain import compute_majority
-from tallynet.simulation.divergence import start_diverged_process
+from tallynet.simulation.divergence import has_chain, start_diverged_process
 from tallynet.simulation.frames import FAULT_TYPES, get_fault_type
 from tallynet.simulation.ledger import CORRUPT_FRAGMENT
 from tallynet.simulation.network import Cut
@@ -209,8 +209,9 @@ class FaultInjector:
     def _diverge_node(self, node: Node) -> None:
         simulation = self._simulation
         peers = [other for other in simulation.nodes.values() if not other.member.is_intermittent]
-        has_chain = node in peers and all(other.storage.get_height() > 1 for other in peers)
-        if has_chain and node.process is not None and len(node.process.peer.registry.acceptors) > 1:
+        if node.process is None or not all(map(has_chain, [node, *peers])):
+            return
+        if node.member.is_intermittent or len(node.process.peer.registry.acceptors) > 1:
             self._crash_node(node)
             start_diverged_process(simulation, node.index)
 

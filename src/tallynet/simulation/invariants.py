@@ -110,7 +110,7 @@ class InvariantChecker:
 
     def _check_readiness(self, process: Process) -> None:
         start = self._starts[process.index]
-        if start.ready_height is None and process.phone is None and process.peer.is_ready:
+        if start.ready_height is None and process.peer.is_ready:
             start.ready_height = self._chain.observe_process(process)
             if start.ready_height < start.chain_height:
                 raise ViolationError(

@@ -50,6 +50,15 @@ _STATE_KEY = Key(Table.IDENTITY, 0, b"phone")
 _Task = Coroutine[Any, Any, None]
 
 
+def read_phone_state(storage: Storage) -> PhoneState | None:
+    row = storage.read_row(_STATE_KEY)
+    return None if row is None else msgspec.msgpack.decode(row, type=PhoneState)
+
+
+def write_phone_state(storage: Storage, state: PhoneState) -> None:
+    storage.apply_batch(WriteBatch({_STATE_KEY: msgspec.msgpack.encode(state)}, {}))
+
+
 class _StoredLabels(LabelStore):
     def __init__(self, write_batch: Callable[[WriteBatch], None], storage: Storage) -> None:
         self._write_batch, self._storage = write_batch, storage
@@ -102,11 +111,9 @@ class PhonePeer:
         authorization = msgspec.msgpack.encode(member) if member.signature else b""
         ticket = Ticket(newest_list.network_id, member.index, key.public_key, authorization)
         task = Task(settings.probe_count, settings.class_count, settings.task_digest)
-        state = PhoneState(
+        state = read_phone_state(storage) or PhoneState(
             server_list=extend_lists((), [genesis.server_list])[0].content, voter=member.index
         )
-        if (row := storage.read_row(_STATE_KEY)) is not None:
-            state = msgspec.msgpack.decode(row, type=PhoneState)
         credentials = Credentials(key, ticket.encode_record(), newest_list, task)
         labels = _StoredLabels(storage.apply_batch, storage)
         self.phone = RunningPhone(self, credentials, state, labels)
@@ -136,7 +143,7 @@ class PhonePeer:
         """Every simulated phone is registered with one."""
 
     def write_state(self, state: PhoneState) -> None:
-        self._storage.apply_batch(WriteBatch({_STATE_KEY: msgspec.msgpack.encode(state)}, {}))
+        write_phone_state(self._storage, state)
         self._report_write()
 
     def start_task(self, coroutine: _Task) -> None:

@@ -15,6 +15,7 @@ from tallynet.simulation.chain import Chain
 from tallynet.simulation.invariants import InvariantChecker
 from tallynet.simulation.ledger_checker import LedgerChecker
 from tallynet.simulation.node import Process
+from tallynet.simulation.phone_checker import has_acknowledged_vote
 from tallynet.simulation.violation import ViolationError
 from tallynet.tally.histogram import Tally
 from tallynet.tally.labels import Labels
@@ -155,8 +156,14 @@ class PromiseChecker:
         if (peer, vote_id) not in self._ledgers.rounds[round_number].attempt_votes[attempt]:
             admitting = (h for h in heights if self._invariants.get_admitted_id(h, peer))
             self._invariants.check_admission(next(admitting, heights[-1]), peer, vote_id)
-        is_saved = process.node.storage.read_row(Key(Table.VOTE, round_number)) is not None
-        if round_number > process.peer.last_decided_round and not (is_saved or process.phone):
+        if process.phone is not None:
+            is_aborted = bool(self._chain.list_attempt_heights(round_number, attempt + 1))
+            is_saved = has_acknowledged_vote(
+                process.node.storage, round_number, vote_id, is_aborted
+            )
+        else:
+            is_saved = process.node.storage.read_row(Key(Table.VOTE, round_number)) is not None
+        if round_number > process.peer.last_decided_round and not is_saved:
             raise ViolationError("durability", f"{subject} is acknowledged before its fsync")
         if round_number in self.rounds:
             self._check_acknowledged_vote(round_number, peer, vote_id)

@@ -21,6 +21,7 @@ from tallynet.simulation.list_publisher import ListPublisher
 from tallynet.simulation.machine import Machine, MachineClass
 from tallynet.simulation.network import Cut, Network
 from tallynet.simulation.node import Environment, Hooks, Node, Process
+from tallynet.simulation.phone_checker import check_phone_requests
 from tallynet.simulation.promises import FinalRound, PromiseChecker
 from tallynet.simulation.scenario import OPERATOR_PRIVATE_KEY, Scenario
 from tallynet.simulation.scheduler import Scheduler
@@ -55,6 +56,7 @@ class Simulation:
         self.ledgers = LedgerChecker(self.chain, self.ledger)
         self.promises = PromiseChecker(self.chain, self.ledgers, self.invariants)
         DeletionChecker(self.hooks, self.chain, self.ledgers, self.promises)
+        self.hooks.on_send.append(check_phone_requests)
         self.network = Network(self._environment)
         self.lists = ListPublisher(self._environment, self.chain, self.sign_change)
         self.hooks.on_progress.append(lambda process: self.clients[process.index].schedule_poll())

@@ -22,6 +22,7 @@ from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.gateway.activity import PhoneActivity
 from tallynet.protocol.roles.gateway.answers import Answer
+from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector
 from tallynet.protocol.roles.gateway.evidence import Evidence
@@ -81,6 +82,7 @@ class Gateway:
         votes = PhoneVotes(environment, detector, history, labels, view, collector)
         self._presence = presence = PhonePresence(environment, detector, history, view, is_ready)
         self._activity = activity = PhoneActivity(environment, detector, disk, history, finality)
+        self.polls = ChainPolls(environment, detector, random, history, finality)
         self._history = history
         self.signer = Signer(
             environment,
@@ -107,6 +109,7 @@ class Gateway:
             results,
             votes,
             presence,
+            self.polls,
             explain_outage,
         )
         self.handlers: dict[type, Callable[[int, Any], None]] = {

@@ -14,6 +14,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.genesis import Member
 from tallynet.protocol.messages.gateway import SignatureRequest
 from tallynet.protocol.roles.gateway.answers import Answer, CertificateCallback, RefusalError
+from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subject
 from tallynet.protocol.roles.gateway.evidence import Evidence
@@ -78,6 +79,7 @@ class Routes:
         results: Results,
         votes: PhoneVotes,
         presence: PhonePresence,
+        polls: ChainPolls,
         explain_outage: Callable[[], str],
     ) -> None:
         """`explain_outage` returns why this server cannot serve the open round, or ""."""
@@ -92,6 +94,7 @@ class Routes:
         self._results = results
         self._votes = votes
         self._presence = presence
+        self._polls = polls
         self._index = environment.identity.index
         self._explain_outage = explain_outage
         self.handle_read: ReadHandler | None = None  # the driver sets it
@@ -291,10 +294,10 @@ class Routes:
         """The answer has no certificate if the round becomes final meanwhile."""
 
         def send_requests() -> None:
-            if self._view.get_status().last_final_round < subject.round_number:
-                ask_signers()
-            else:
+            if self._view.get_status().last_final_round >= subject.round_number:
                 self._collector.finish_collection(subject, round_ended)
+            elif self._polls.demand_proof(poll_number):
+                ask_signers()
 
         def send_outcome(outcome: Signed | RefusalError) -> None:
             if outcome is round_ended:
@@ -305,6 +308,7 @@ class Routes:
         self._collector.check_capacity()
         self._phone_limiter.take_token(presence.voter, self._clock.now)
         subject = Subject(Freshness, self._view.get_status().last_final_round + 1, presence.voter)
+        poll_number = self._polls.next_number
         entry = (subject.round_number, presence.voter, presence.nonce)
         ask_signers = self._collector.create_sender(
             subject, partial(SignatureRequest, freshness=(entry,))
