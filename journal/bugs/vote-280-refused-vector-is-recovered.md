@@ -53,6 +53,14 @@ A vector that no holder has gets 409, even if a lost disk had it, or it was save
 
 `test_vector_that_a_recovery_counts_was_never_refused` is the whole order of events; it got 409 and then counted that vector. Two older tests had asserted that 409.
 
+## Phones
+
+A phone had the same gap, and a gateway can also still have its earlier vector pending. A phone that started during the round now sends an *inquiry* before it refuses a vector, and its gateway asks the holders and the listed servers
+(`roles/gateway/vector_search.py`). The simulator has no exemption left. The tests are `test_wiped_phone_does_not_refuse_a_vector_that_*`.
+
+`test_refused_vector_is_not_recovered_from_holders_without_the_log` had passed only because of the gateway that its phone chose at random. With another one it found a second gap: a candidate for the leader's role requested a phone's upload before it had
+adopted the log that admits the first vector. That request now waits for the log, as `SlotFree` does.
+
 ## Test
 
 `test_refused_vector_is_not_recovered_from_holders_without_the_log`, and the simulator's `refusal` check.

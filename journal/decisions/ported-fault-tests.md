@@ -93,7 +93,7 @@ It ran the earlier form of eleven tests against the new code. It did not repeat 
 | tests or check | what is weaker |
 | --- | --- |
 | `margins.py`, `test_blobs`, `test_blob_transfer` | Above 32 servers, a blob needs 40% of its keepers instead of a quarter, as the guarantees state. The check takes the number of keepers from the product; `test_blobs` bounds the risk independently. |
-| `promises.py`, `invariants.py`, `faults.py` | A phone is exempt from the checks that its vote is on its disk and that it is ready only at the chain's height, and is never diverged. It stores no decisions; the results that it stores are checked. |
+| `promises.py`, `invariants.py`, `faults.py` | A phone is exempt from the checks that its vote is on its disk and that it is ready only at the chain's height, and is never diverged. It stores no decisions; the results that it stores are checked. [These exemptions are gone](phones-under-the-simulators-checks.md). |
 | `bounds.py`, `offline_voters.py` | Progress with phones is required only with a quorum of the listed gateways, so no seed finds hang-600. Required servers are restarted one wait earlier. |
 | `budgets.py` | A checkpoint that only changes the registered phones is no interruption, so their number has no budget. |
 | `transport.py` | A lost last packet of a frame with a trailer costs one more delay instead of the retransmission timeout. The measurement behind it was not repeated. |

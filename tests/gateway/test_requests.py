@@ -17,7 +17,7 @@ from tallynet.runtime.gateway import reads
 from tallynet.simulation.server_lists import derive_simulated_key
 from tallynet.voter_protocol.bodies import Transfer, decode_body, encode_body
 from tallynet.voter_protocol.certificates import Signed
-from tallynet.voter_protocol.statements import Presence, Read
+from tallynet.voter_protocol.statements import Inquiry, Presence, Read
 from tests.gateway.simulated import TASK, Fleet, build_phone_member, sign_certificate
 from tests.voter_protocol.support import mutate_bytes
 
@@ -119,8 +119,10 @@ def test_invalid_request_gets_its_error_code(open_fleet):
 
 def build_optional_request(phone, random):
     network_id = phone.server_list.network_id
-    if random.random() < 0.5:
+    if (draw := random.random()) < 0.3:
         return phone.build_signed_request("read", Read(network_id, phone.index, "/v1/status"))
+    if draw < 0.5:
+        return phone.build_signed_request("inquiry", Inquiry(network_id, 1, phone.index, bytes(20)))
     presence = Presence(network_id, phone.index, 1, random.choice([bytes(32), b"n" * 32]))
     return phone.build_signed_request("presence", presence)
 

@@ -61,7 +61,7 @@ TYPES_BY_ROLES = [
     (
         SERVERS,
         "PhoneAdmitRequest PhoneUploadRequest PhoneUpload PhoneAdmissions"
-        " SignatureRequest SignatureReply",
+        " SignatureRequest SignatureReply PhoneVectorRequest PhoneVectorReply",
     ),
     (CELL, "AdmitRequest Upload UploadBase"),
     (

@@ -10,8 +10,8 @@ from tallynet.protocol.messages.history import ConfirmationReply, ConfirmationRe
 from tallynet.protocol.replication.finality import Finality
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
-from tallynet.simulation.server_lists import parse_server_url
 from tallynet.simulation.violation import ViolationError
+from tests.simulation.mixed_fleets import prefer_gateway
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -42,18 +42,6 @@ def decide_round(simulation, server_count=SERVERS.stop):
     run_round(simulation, range(server_count))
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
     return simulation
-
-
-def prefer_gateway(simulation, phones, server):
-    """Each new process of `phones` tries `server` first."""
-
-    def set_hint(process):
-        if process.index in phones:
-            phone = process.phone.phone
-            urls = [entry.url for entry in phone.state.server_list.servers]
-            phone.hints.last_url = next(u for u in urls if parse_server_url(u) == server)
-
-    simulation.hooks.on_start.append(set_hint)
 
 
 def visit_until_ready(simulation, phones):

@@ -8,6 +8,7 @@ from tallynet.protocol.interface import VoteState
 from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.messages.cell_log import CellClosed, CellRequest
 from tallynet.protocol.messages.dispersal import AdmitRequest, Receipts, StoreFragments
+from tallynet.protocol.messages.gateway import PhoneAdmitRequest
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
@@ -15,6 +16,7 @@ from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
+from tests.simulation.mixed_fleets import prefer_gateway
 from tests.simulation.repeated_votes import FIRST, SECOND, THIRD
 from tests.simulation.support import (
     PROMPT_CHANGES,
@@ -180,6 +182,58 @@ def test_vector_that_a_recovery_counts_was_never_refused():
     remove_lost_servers(simulation, survivors[0], lost_servers)
 
     assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.get(voter) == get_id(SECOND)
+
+
+@pytest.mark.parametrize("is_reachable", [False, True])
+def test_wiped_phone_does_not_refuse_a_vector_that_a_gateway_still_has(is_reachable):
+    """vote-280"""
+    simulation, servers, (voter,) = start_fleet(7, 1)
+    status = get_status(simulation, 0)
+    gateway = min(set(servers) - {status.cell_leader, status.proposer})
+    prefer_gateway(simulation, [voter], gateway)
+    simulation.stop_peers([voter])
+    start_peers(simulation, [voter])
+
+    def lose_requests(process, _, frame):
+        if process.index == gateway:
+            frame[:] = [message for message in frame if type(message) is not PhoneAdmitRequest]
+
+    simulation.hooks.on_send.insert(0, lose_requests)
+    poll_vote(simulation, voter, SECOND)
+    simulation.scheduler.advance_time(0.5)
+    if not is_reachable:
+        simulation.nodes[gateway].process.pause()
+    simulation.wipe_peer(voter)
+    simulation.network.cuts.clear()
+    prefer_gateway(simulation, [voter], status.cell_leader)
+    start_peers(simulation, [voter])
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+
+    check_not_refused(simulation, voter, SECOND)
+    if is_reachable:
+        assert wait_for_answer(simulation, voter, [3] * len(FIRST)) is VoteState.ALREADY_VOTED
+
+
+def test_wiped_phone_does_not_refuse_a_vector_that_holders_have():
+    """vote-280"""
+    simulation, _, (voter,) = start_fleet(7, 1)
+
+    def lose_fragments(_, holder, frame):
+        def is_lost(item):
+            return type(item) is StoreFragments and item.fragments[0].vote_id == get_id(SECOND)
+
+        frame[:] = [item for item in frame if holder < 2 or not is_lost(item)]
+
+    simulation.hooks.on_send.insert(0, lose_fragments)
+    poll_vote(simulation, voter, SECOND)
+    simulation.scheduler.advance_time(3)
+    assert simulation.ledger.heights[simulation.chain.epoch.height].vote_ids[voter]
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    simulation.scheduler.advance_time(10)  # no gateway has `SECOND` any more
+
+    check_not_refused(simulation, voter, SECOND)
 
 
 def test_voter_that_lost_its_disk_cannot_replace_its_vector_after_an_abort():

@@ -22,6 +22,7 @@ from tallynet.phone.results import fetch_old_labels, fetch_old_result
 from tallynet.phone.session import Session
 from tallynet.phone.state import PhoneState, StoredVote, VoteRecord
 from tallynet.phone.visit import Visit
+from tallynet.phone.votes import check_vector_sent
 from tallynet.protocol.interface import VoteResult, VoteState
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import Vector, compute_vector_digest
@@ -57,6 +58,7 @@ class RunningPhone:
         self._watch = PresenceWatch(self._handle_status, self._find_voted_round)
         self._status: Status | None = None  # the newest whose results the phone has
         self._was_ready = self._is_visiting = self._is_visit_due = False
+        self._sent_digests: dict[bytes, bool] = {}  # of the round that was open at the start
         self._fetches: set[Hashable] = set()
         self._vote_digest: tuple[StoredVote, bytes] | None = None
 
@@ -120,9 +122,9 @@ class RunningPhone:
         ):
             if not (is_taken or attempt):  # after a restore, the receipt may name this vector
                 return VoteResult(VoteState.CATCHING_UP)
-            return VoteResult(
-                VoteState.ACKNOWLEDGED if attempt else VoteState.ALREADY_VOTED, attempt
-            )
+            if attempt:
+                return VoteResult(VoteState.ACKNOWLEDGED, attempt)
+            return VoteResult(self._classify_other_vector(round_number, digest))
         # Also if another vector holds the slot: a gateway may admit this one after an abort.
         return VoteResult(VoteState.PENDING, attempt)
 
@@ -156,6 +158,21 @@ class RunningPhone:
         failover = Failover(self._platform, self.hints, timeout_seconds, MAX_BACKOFF_SECONDS)
         key, _, shipped_list, _ = self._credentials
         return Session(self.state, shipped_list, key, self._labels, failover, self._platform)
+
+    def _classify_other_vector(self, round_number: int, digest: bytes) -> VoteState:
+        """A recovery can count a vector that a lost or old disk has sent, so that stays pending."""
+
+        async def ask_server(session: Session, url: str) -> bool:
+            self._sent_digests[digest] = await check_vector_sent(session, url, round_number, digest)
+            return True
+
+        assert self._watch.freshness is not None
+        if round_number > self._watch.freshness.round_number:  # it has opened since the start
+            return VoteState.ALREADY_VOTED
+        if (is_sent := self._sent_digests.get(digest)) is None:
+            self._start_fetch(("inquiry", digest), ask_server)
+            return VoteState.CATCHING_UP
+        return VoteState.PENDING if is_sent else VoteState.ALREADY_VOTED
 
     def _store_vote(self, vector: Vector, digest: bytes) -> StoredVote:
         task = self._credentials.task

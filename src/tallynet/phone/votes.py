@@ -11,11 +11,25 @@ from tallynet.tally.vector import compute_vector_digest
 from tallynet.voter_protocol.bodies import Body, Transfer, require_section
 from tallynet.voter_protocol.certificates import Signed, VerificationError
 from tallynet.voter_protocol.codec import PayloadCodec
-from tallynet.voter_protocol.statements import Receipt, Vote, matches_vote_digest
+from tallynet.voter_protocol.statements import (
+    VOTE_ID_BYTES,
+    Inquiry,
+    Receipt,
+    Vote,
+    matches_vote_digest,
+)
 
 FIRST_PART_BYTES = 256 * 1024
 RETRY_PART_BYTES = 16 * 1024
 MAX_PART_COUNT = 24  # a server allows a phone a burst of 32 signed requests
+
+
+async def check_vector_sent(session: Session, url: str, round_number: int, digest: bytes) -> bool:
+    """Return False only if no server has that vector of the open round."""
+    state, vote_id = session.state, digest[:VOTE_ID_BYTES]
+    inquiry = Inquiry(state.server_list.network_id, round_number, state.voter, vote_id)
+    request = Body(signed=session.sign_statement(inquiry))
+    return (await session.send_request(url, "inquiry", request))[0] != HTTPStatus.OK
 
 
 class VoteUploader:

@@ -298,6 +298,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     gateway.PhoneAdmissions: Sender.is_server,
     gateway.SignatureRequest: Sender.is_server,
     gateway.SignatureReply: Sender.is_server,
+    gateway.PhoneVectorRequest: Sender.is_server,
+    gateway.PhoneVectorReply: Sender.is_server,
     gateway.TunneledMessage: Sender.is_registered,
     gateway.RunningPhones: Sender.is_server,
     gateway.IdlePhones: Sender.is_server,

@@ -255,7 +255,9 @@ class Peer:
             retained_label_count,
         )
         gateway_handlers = (
-            self.gateway.handlers if self.gateway else build_plain_handlers(environment, history)
+            self.gateway.handlers
+            if self.gateway
+            else build_plain_handlers(environment, history, self._height_states)
         )
         vote_id_handlers: Handlers = {VoteIdsReply: listed_vote.sent_vectors.handle_reply}
         self._inbox = Inbox(

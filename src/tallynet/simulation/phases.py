@@ -169,13 +169,28 @@ class Phases:
     def _extend_core(self) -> None:
         simulation = self._simulation
         while (height := self._find_undecidable_height()) is not None:
-            registered = simulation.chain.get_epoch(height).registry.indices
-            peer = self._random.choice(list(registered - self._core))
-            self._core |= PeerSet.from_indices([peer])
-            simulation.hooks.add_note(f"peer {peer} is added to the core")
-            for cut in [cut for cut in simulation.network.cuts if peer in cut.sources]:
-                simulation.network.remove_cut(cut)
-            simulation.nodes[peer].start_process()
+            self._add_to_core(simulation.chain.get_epoch(height).registry.indices)
+        while peers := self._find_needed_confirmers():
+            self._add_to_core(peers)
+
+    def _add_to_core(self, candidates: PeerSet) -> None:
+        simulation, peer = self._simulation, self._random.choice(list(candidates - self._core))
+        self._core |= PeerSet.from_indices([peer])
+        simulation.hooks.add_note(f"peer {peer} is added to the core")
+        for cut in [cut for cut in simulation.network.cuts if peer in cut.sources]:
+            simulation.network.remove_cut(cut)
+        simulation.nodes[peer].start_process()
+
+    def _find_needed_confirmers(self) -> PeerSet:
+        """Return the peers that count for an unconfirmed round, if the core is no majority of them.
+
+        They include the phones that the round expires.
+        """
+        chain, confirmations = self._simulation.chain, self._simulation.confirmations
+        if (final := chain.finals.get(confirmations.last_confirmed_round + 1)) is None:
+            return NO_PEERS
+        peers = chain.epoch.registry.indices | final.expired_phones & chain.epoch.registry.expired
+        return peers if 2 * len(peers & self._core) <= len(peers) else NO_PEERS
 
     def _find_undecidable_height(self) -> int | None:
         """Return a height that the core has yet to pass, and for which it is no quorum."""

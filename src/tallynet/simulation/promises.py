@@ -8,7 +8,7 @@ import numpy as np
 
 from tallynet.protocol.interface import Key, RoundRecord, Table, VoteResult, VoteState
 from tallynet.protocol.records.cell_log import Admissions, VoteId, get_vote_id
-from tallynet.protocol.records.decision import Abort, Checkpoint, Decision, Final
+from tallynet.protocol.records.decision import Abort, Decision, Final
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation import reference
 from tallynet.simulation.chain import Chain
@@ -31,8 +31,6 @@ class _Submission:
     acknowledged_attempts: set[int] = field(default_factory=set)
     acknowledged_disk_loss_count: int | None = None  # of the node, at the last acknowledgement
     is_refused: bool = False  # whether its last answer was `already_voted`
-    # Whether a phone first submitted it before any vector of that phone was acknowledged.
-    is_exempt: bool = False
 
 
 @dataclass
@@ -60,7 +58,6 @@ class PromiseChecker:
         self._submissions: defaultdict[int, dict[tuple[int, VoteId], _Submission]] = defaultdict(
             dict
         )
-        self._acknowledged_voters: defaultdict[int, set[int]] = defaultdict(set)  # by round
         self._vectors: dict[tuple[int, VoteId], Vector] = {}  # of the open round
         chain.on_decision.append(self._check_decision)
 
@@ -72,15 +69,12 @@ class PromiseChecker:
             if round_number > process.peer.last_final_round + 1:
                 raise ViolationError("order", f"peer {key[0]} takes a vote of round {round_number}")
             if (submission := self._submissions[round_number].get(key)) is None:
-                is_first = key[0] not in self._acknowledged_voters[round_number]
-                is_exempt = is_first and process.phone is not None
-                submission = _Submission(process.start_count, is_exempt=is_exempt)
+                submission = _Submission(process.start_count)
                 self._submissions[round_number][key] = submission
             if round_number not in self.rounds:
                 self._vectors[key] = vote.vector
             submission.start_count, submission.is_refused = process.start_count, False
             if result.state is VoteState.ACKNOWLEDGED:
-                self._acknowledged_voters[round_number].add(process.index)
                 submission.acknowledged_attempts.add(result.attempt)
                 submission.acknowledged_disk_loss_count = process.node.disk_loss_count
                 self._check_acknowledgement(process, round_number, key[1], result.attempt)
@@ -231,7 +225,7 @@ class PromiseChecker:
                 f"round {round_number} counts {unknown}, which no request submitted with effect"
             )
             raise ViolationError("acknowledgement", detail)
-        if refused := sorted(vote for vote in counted.items() if self._is_refused(vote, decision)):
+        if refused := sorted(vote for vote in counted.items() if submissions[vote].is_refused):
             raise ViolationError("refusal", f"round {round_number} counts the refused {refused}")
         rows = reference.count_rows([self._vectors[vote] for vote in counted.items()])
         self._vectors.clear()
@@ -244,18 +238,6 @@ class PromiseChecker:
         self.rounds[round_number] = FinalRound(decision, counted, batches, rows, labels)
         for peer, vote_id in submissions:
             self._check_acknowledged_vote(round_number, peer, vote_id)
-
-    def _is_refused(self, vote: tuple[int, VoteId], final: Decision) -> bool:
-        """Of two pending vectors of a phone, a recovery can count the refused one."""
-        submission = self._submissions[final.round_number][vote]
-        if not submission.is_refused:
-            return False
-        outcomes = (
-            d.outcome for d in self._chain.decisions if d.round_number == final.round_number
-        )
-        batches = (b for item in outcomes if isinstance(item, Checkpoint) for b in item.recovered)
-        is_recovered = any(vote in batch.vote_ids.items() for batch in batches)
-        return not (submission.is_exempt and is_recovered)
 
     def _check_first_record(self, record: RoundRecord, final_round: FinalRound) -> None:
         decision, radix = final_round.decision, record.tally_digest_radix or 0

@@ -160,6 +160,17 @@ class Presence(Statement, frozen=True):
     nonce: bytes  # asks for a `Freshness`, unless it is `NO_DIGEST`
 
 
+class Inquiry(Statement, frozen=True):
+    """Asks whether a server has a vector that an earlier process of the phone may have sent."""
+
+    CONTEXT = b"TLY1INQY"
+    FIELDS = (DIGEST, POSITIVE, INDEX, _VOTE_ID)
+
+    round_number: int
+    voter: int
+    vote_id: bytes
+
+
 class Read(Statement, frozen=True):
     CONTEXT = b"TLY1READ"
     FIELDS = (DIGEST, INDEX, TEXT)

@@ -59,6 +59,19 @@ class SignatureReply(Message, tag=115):
     admissions: tuple[tuple[RoundNumber, RoundNumber, PeerIndex], ...] = ()
 
 
+class PhoneVectorRequest(Message, tag=175):
+    """Asks whether the receiver has that vector of the open round, stored or pending."""
+
+    voter: PeerIndex
+    vote_id: NewVoteId
+
+
+class PhoneVectorReply(Message, tag=176):
+    voter: PeerIndex
+    vote_id: NewVoteId
+    has_vector: bool
+
+
 class TunneledMessage(Message, tag=118):
     """From one listed server to another, through a third peer. See roles/gateway/tunnel.py."""
 

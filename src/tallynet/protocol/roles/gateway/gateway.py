@@ -14,6 +14,8 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.gateway import (
     PhoneAdmissions,
     PhoneUploadRequest,
+    PhoneVectorReply,
+    PhoneVectorRequest,
     SignatureReply,
     SignatureRequest,
     TunneledMessage,
@@ -32,18 +34,28 @@ from tallynet.protocol.roles.gateway.results import Results
 from tallynet.protocol.roles.gateway.routes import Routes
 from tallynet.protocol.roles.gateway.signer import Signer
 from tallynet.protocol.roles.gateway.tunnel import Content, Tunnel, forward_message
+from tallynet.protocol.roles.gateway.vector_search import VectorSearches, answer_vector_request
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.voter_protocol.keys import SigningKey
 
 
 def build_plain_handlers(
-    environment: Environment, history: History
+    environment: Environment, history: History, states: HeightStates
 ) -> dict[type, Callable[[int, Any], None]]:
     """Return those of a peer that is no gateway. A server list can name it all the same."""
-    ignored_types = (PhoneUploadRequest, PhoneAdmissions, SignatureRequest, SignatureReply)
+    ignored_types = (
+        PhoneUploadRequest,
+        PhoneAdmissions,
+        SignatureRequest,
+        SignatureReply,
+        PhoneVectorReply,
+    )
     return {
         **dict.fromkeys(ignored_types, lambda *_: None),
+        PhoneVectorRequest: partial(
+            answer_vector_request, environment, history, states, lambda *_: False
+        ),
         TunneledMessage: partial(forward_message, environment, history),
     }
 
@@ -83,6 +95,7 @@ class Gateway:
         self._presence = presence = PhonePresence(environment, detector, history, view, is_ready)
         self._activity = activity = PhoneActivity(environment, detector, disk, history, finality)
         self.polls = ChainPolls(environment, detector, random, history, finality)
+        self._searches = VectorSearches(environment, detector, history, self.polls)
         self._history = history
         self.signer = Signer(
             environment,
@@ -110,6 +123,7 @@ class Gateway:
             votes,
             presence,
             self.polls,
+            self._searches,
             explain_outage,
         )
         self.handlers: dict[type, Callable[[int, Any], None]] = {
@@ -117,6 +131,10 @@ class Gateway:
             PhoneAdmissions: self.signer.handle_admissions,
             SignatureRequest: self.signer.handle_request,
             SignatureReply: collector.handle_reply,
+            PhoneVectorRequest: partial(
+                answer_vector_request, environment, history, height_states, votes.is_pending
+            ),
+            PhoneVectorReply: self._searches.handle_reply,
             TunneledMessage: partial(tunnel.handle_message, self._dispatch_content),
         }
 
@@ -139,5 +157,6 @@ class Gateway:
         self.signer.check_timeouts()
         self._collector.check_timeouts()
         self._presence.check_timeouts()
+        self._searches.check_timeouts()
         if self._history.keyring.has_phones and not self.signer.explain_refusal():
             self._activity.check_timeouts()

@@ -89,6 +89,10 @@ class PhoneVotes:
             subject, partial(self._send_requests, subject), handle_outcome
         )
 
+    def is_pending(self, voter: int, vote_id: bytes) -> bool:
+        pending = self._pending.get(Subject(Receipt, self._history.epoch.round_number, voter))
+        return pending is not None and pending.statement.vote_id == vote_id
+
     def handle_upload_request(self, sender: int, request: PhoneUploadRequest) -> None:
         epoch, voter = self._history.epoch, request.voter
         pending = self._pending.get(Subject(Receipt, epoch.round_number, voter))

@@ -25,6 +25,7 @@ from tallynet.protocol.roles.gateway.presence import PhonePresence
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.protocol.roles.gateway.results import Results
 from tallynet.protocol.roles.gateway.uploads import PartialUploads
+from tallynet.protocol.roles.gateway.vector_search import VectorSearches
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.tally.vector import Vector, compute_vector_digest
 from tallynet.voter_protocol.bodies import (
@@ -43,6 +44,7 @@ from tallynet.voter_protocol.statements import (
     NO_DIGEST,
     Confirmation,
     Freshness,
+    Inquiry,
     Participation,
     Presence,
     Read,
@@ -55,7 +57,7 @@ PHONE_REQUESTS_PER_SECOND, PHONE_REQUEST_BURST = 1, 32
 # Those of a running phone follow the rounds and its application, and cost no signature.
 READS_PER_SECOND, READ_BURST = 20, 100
 
-_Statement = TypeVar("_Statement", Vote, Confirmation, Presence, Read)
+_Statement = TypeVar("_Statement", Vote, Confirmation, Presence, Read, Inquiry)
 # It gets a verified `Read`, and calls the second argument once.
 ReadHandler = Callable[[Read, Callable[[Response, bytes], None]], None]
 
@@ -80,6 +82,7 @@ class Routes:
         votes: PhoneVotes,
         presence: PhonePresence,
         polls: ChainPolls,
+        searches: VectorSearches,
         explain_outage: Callable[[], str],
     ) -> None:
         """`explain_outage` returns why this server cannot serve the open round, or ""."""
@@ -95,6 +98,7 @@ class Routes:
         self._votes = votes
         self._presence = presence
         self._polls = polls
+        self._searches = searches
         self._index = environment.identity.index
         self._explain_outage = explain_outage
         self.handle_read: ReadHandler | None = None  # the driver sets it
@@ -321,6 +325,20 @@ class Routes:
         is_new = admission is not None and admission.round_number > presence.voted_round
         return {"status": self._view.get_status(), "admission": admission if is_new else None}
 
+    def _handle_inquiry(self, request: _Request) -> None:
+        def send_outcome(may_exist: bool) -> None:
+            self._send_body(request, 202 if may_exist else 200)
+
+        self._check_availability()
+        inquiry = self._verify_request(require_section(request.body.signed, "signed"), Inquiry)
+        self._phone_limiter.take_token(inquiry.voter, self._clock.now)
+        if inquiry.round_number > (last_round := self._view.get_status().last_final_round) + 1:
+            message = f"the last final round on this server is {last_round}"
+            raise RefusalError("round_not_open", message)
+        self._searches.search_vector(
+            inquiry.round_number, inquiry.voter, inquiry.vote_id, send_outcome
+        )
+
     def _handle_read(self, request: _Request) -> None:
         """A phone that has only a ticket may be any install, and gets no list of the members."""
 
@@ -372,5 +390,6 @@ ROUTES = {
     "PUT /v1/confirmation": Routes._handle_confirmation,
     "PUT /v1/vote": Routes._handle_vote,
     "PUT /v1/presence": Routes._handle_presence,
+    "PUT /v1/inquiry": Routes._handle_inquiry,
     "PUT /v1/read": Routes._handle_read,
 }

@@ -28,7 +28,7 @@ from tallynet.protocol.messages.dispersal import (
     UploadRequest,
 )
 from tallynet.protocol.messages.election import Priority
-from tallynet.protocol.messages.gateway import PhoneAdmitRequest, PhoneUploadRequest
+from tallynet.protocol.messages.gateway import PhoneAdmitRequest
 from tallynet.protocol.messages.reports import (
     CellReport,
     CloseRequest,
@@ -205,7 +205,8 @@ class CellLeader:
             self._phones.report_admissions({voter: admissions[voter]})
         elif not is_closed and voter not in self._tracker.durable:
             self._tracker.add_announcement(voter, request.vote_id, announcer=delegate)
-            self._outbox.send_message(gateway, PhoneUploadRequest(request.height, voter, delegate))
+            self._phones.add_claim(voter, gateway, delegate)
+            self._answer_claims()
 
     def handle_receipts(self, sender: int, receipts: Receipts) -> None:
         self._tracker.handle_receipts(sender, receipts)
@@ -310,8 +311,9 @@ class CellLeader:
     def _answer_claims(self) -> None:
         """Let a voter upload if no vector that it may have forgotten is admitted or durable."""
         proposed = self._log.proposed
-        if proposed is None or not self._claims or self._log.is_blocked:
+        if proposed is None or not (self._claims or self._phones.claims) or self._log.is_blocked:
             return
+        self._phones.request_uploads(proposed)
         for voter, vote_id in list(self._claims.items()):
             if voter in proposed.admissions or proposed.is_closed:
                 del self._claims[voter]  # the commit, or its next request, answers it

@@ -4,8 +4,8 @@ from collections import defaultdict
 
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.messages.gateway import PhoneAdmissions
-from tallynet.protocol.records.cell_log import Admissions
+from tallynet.protocol.messages.gateway import PhoneAdmissions, PhoneUploadRequest
+from tallynet.protocol.records.cell_log import Admissions, CellState
 from tallynet.protocol.records.keyring import Keyring
 
 
@@ -18,9 +18,21 @@ class PhoneAdmissionReporter:
         self._height = height
         self._signers = keyring.listed_servers
         self._gateways: dict[int, int] = {}  # by voter: the last one that has asked
+        self.claims: dict[int, tuple[int, int]] = {}  # by voter: its gateway and its delegate
 
     def add_request(self, voter: int, gateway: int) -> None:
         self._gateways[voter] = gateway
+
+    def add_claim(self, voter: int, gateway: int, delegate: int) -> None:
+        """No vector is uploaded until the leader has the log, which may admit another one."""
+        self.claims[voter] = (gateway, delegate)
+
+    def request_uploads(self, proposed: CellState) -> None:
+        claims, self.claims = self.claims, {}
+        for voter, (gateway, delegate) in claims.items():
+            if not (voter in proposed.admissions or proposed.is_closed):
+                request = PhoneUploadRequest(self._height, voter, delegate)
+                self._outbox.send_message(gateway, request)
 
     def report_admissions(self, committed: Admissions) -> Admissions:
         """Return those of `committed` for which no gateway has asked."""
