@@ -59,6 +59,10 @@ archives each round's labels, and the learner distills all new rounds at once: b
 Maven Central was not reachable, and Surefire's dependencies were not all in the local repository. The Java tests are plain programs that pytest runs, so the library has no test dependency either.
 Android's API level was checked once, by name, against the API 26 declarations of npm's `@nativescript/types-android` 8.0.0. All 200 platform members of `org.tallynet.voter` were there but the lambda bootstrap,
 which Android's build tools rewrite. Parameter types and behavior were not checked, and CI does not repeat the check.
+Animal Sniffer with the signatures of API 26 would do that in the Maven build; those artifacts could not be fetched, so it is untried.
+
+The Java parsers were first tested only against the vectors. A differential test now gives them 18,000 mutations, each with the Python verdict (`tests/clients/test_java_fuzz.py`). It found one difference:
+Java refused a record whose key did not begin with 0x04, which the specification leaves valid. A server list with one such key would have stopped Java phones alone.
 
 ## The peer's local API
 

@@ -48,7 +48,8 @@ final class Crypto {
             Signature verifier = Signature.getInstance(SIGNATURE_ALGORITHM);
             verifier.initVerify(decodePublicKey(point));
             verifier.update(statement);
-            return verifier.verify(signature);
+            // Some providers also decode the hybrid forms of a point, 0x06 and 0x07.
+            return point[0] == 4 && verifier.verify(signature);
         } catch (SignatureException | InvalidKeyException | InvalidKeySpecException error) {
             return false;
         } catch (GeneralSecurityException error) {

@@ -59,9 +59,7 @@ final class RecordReader {
     }
 
     byte[] readKey() throws FormatException {
-        byte[] key = readBytes(KEY_SIZE);
-        FormatException.require(key[0] == 4, "a key is not an uncompressed point");
-        return key;
+        return readBytes(KEY_SIZE);
     }
 
     byte[] readBlob() throws FormatException {
