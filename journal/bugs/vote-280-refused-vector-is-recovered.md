@@ -60,6 +60,7 @@ A phone had the same gap, and a gateway can also still have its earlier vector p
 
 `test_refused_vector_is_not_recovered_from_holders_without_the_log` had passed only because of the gateway that its phone chose at random. With another one it found a second gap: a candidate for the leader's role requested a phone's upload before it had
 adopted the log that admits the first vector. That request now waits for the log, as `SlotFree` does.
+Its sibling found a third: a gateway kept a stopped phone's second vector across an abort, and had it admitted before the acknowledged one was recovered. A pending vote now ends with its attempt.
 
 ## Test
 

@@ -35,6 +35,7 @@ from tallynet.voter_protocol.statements import Receipt, Vote
 @dataclass(slots=True)
 class _PendingVote:
     statement: Vote
+    attempt: int  # the open one at its arrival
     # The vector, compressed. Without it, the gateway only asks for the receipt of a listed voter.
     encoded: tuple[VectorCodec, list[bytes]] | None
     pending_request: PendingRequest
@@ -84,7 +85,9 @@ class PhoneVotes:
                 PendingRequest(self._detector),
                 self._collector.create_sender(subject, request),
             )
-            self._pending[subject] = _PendingVote(vote, encoded, pending_request, sender)
+            self._pending[subject] = _PendingVote(
+                vote, self._history.epoch.attempt, encoded, pending_request, sender
+            )
         self._collector.collect_certificate(
             subject, partial(self._send_requests, subject), handle_outcome
         )
@@ -120,6 +123,9 @@ class PhoneVotes:
                 self._outbox.send_message(signer, request)
             message = f"round {round_number} is decided, and has no receipt for voter {voter}"
             self._collector.finish_collection(subject, RefusalError("round_closed", message))
+        elif pending.attempt != epoch.attempt:  # a stopped phone's could displace a recoverable one
+            message = f"attempt {pending.attempt} was aborted; send the vote again"
+            self._collector.finish_collection(subject, RefusalError("unavailable", message))
         elif pending.encoded is not None and (cell := epoch.layout.get_cell(voter)) is not None:
             self._announce_vote(pending, cell)
         else:
