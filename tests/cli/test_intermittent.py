@@ -4,15 +4,21 @@ import json
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from tallynet.client import RoundNotOpenError
 from tallynet.cluster.enrollment import Certificates
 from tallynet.cluster.manifest import load_cluster
 from tallynet.embedding import EmbeddedPeer
-from tallynet.phone import reads
+from tallynet.phone import api, reads
+from tallynet.phone.failover import Failover
 from tallynet.phone.platform import ServerError
 from tallynet.phone.registration import KeyRegistration
+from tallynet.runtime.api.exchange import Response, build_json_response
 from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.documents import read_document
+from tallynet.voter_protocol.certificates import Signed
+from tallynet.voter_protocol.statements import ServerList
 from tests.cli.networks import create_network
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
@@ -179,6 +185,56 @@ def test_phone_passes_on_no_404_of_a_gateway_that_lacks_its_round(
 
         assert tally.voter_count == 3
         assert decision == cluster.peers[0].create_client().get_decision(height)
+    finally:
+        run_command("cluster", "stop", directory)
+
+
+def test_phone_mixes_no_other_round_of_a_gateway_into_its_answers(
+    tmp_path, free_ports, monkeypatch
+):
+    """api-603"""
+    create_network(tmp_path, free_ports, 2, 3)
+    cluster = load_cluster(directory := tmp_path / "network")
+    read_target, replayed = reads.read_target, {}
+
+    async def replay_answer(target, session, url, *arguments):
+        """Each gateway but `current_url` answers a path in `replayed` with that response."""
+        response = replayed.get(target.partition("?")[0]) if url != current_url else None
+        return response or await read_target(target, session, url, *arguments)
+
+    async def select_in_order(failover, urls):
+        return next((url for url in urls if url not in failover.failures), None)
+
+    try:
+        run_command("cluster", "start", directory, "--peer=0", "--peer=1")
+        signed = Signed.decode_record((directory / "server_list.bin").read_bytes())
+        server_list, current_url = ServerList.decode_record(signed.statement), None
+        servers = create_clients(cluster.select_peers([0, 1]))
+        with EmbeddedPeer(directory / "peers/0002") as phone:
+            client = phone.client
+            submit_votes({2: client}, 1)
+            wait_until(lambda: servers[0].get_status().progress.vote_count == 1)
+            old_status, old_record = servers[0].get_status(), servers[0].get_record(1, 0)
+            old_members = servers[0].get_members()
+            submit_votes(servers, 1)
+            client.get_labels(1, HANG_TIMEOUT_SECONDS)
+            for module in (reads, api):
+                monkeypatch.setattr(module, "read_target", replay_answer)
+
+            replayed["/v1/status"] = build_json_response(old_status)
+            status = client.get_status()
+            assert (status.last_final_round, status.progress.vote_count) == (1, 0)
+
+            replayed["/v1/rounds/3"] = build_json_response(replace(old_record, round=3))
+            with pytest.raises(RoundNotOpenError):
+                client.get_record(3, 0)
+
+            current_url = server_list.servers[1].url
+            monkeypatch.setattr(Failover, "select_server", select_in_order)
+            replayed["/v1/rounds/2"] = Response(b"{}", "application/json", 404)
+            replayed["/v1/members"] = build_json_response(old_members)
+            assert client.get_record(2, 0).state == "open"
+            assert client.get_members().last_final_round == 1
     finally:
         run_command("cluster", "stop", directory)
 

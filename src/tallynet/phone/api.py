@@ -15,7 +15,13 @@ from msgspec.structs import replace
 from tallynet.phone.hosts import EventLoopHost
 from tallynet.phone.interface import FinalLabels, RefusedError
 from tallynet.phone.platform import ServerError
-from tallynet.phone.reads import read_record, read_result, read_target
+from tallynet.phone.reads import (
+    parse_final_round,
+    read_record,
+    read_result,
+    read_round_view,
+    read_target,
+)
 from tallynet.phone.running_phone import RunningPhone
 from tallynet.phone.session import Session
 from tallynet.phone.status import adapt_status, build_offline_status
@@ -39,6 +45,7 @@ from tallynet.runtime.api.status import build_peer_status
 from tallynet.runtime.api.votes import DEFAULT_VOTE_TIMEOUT_SECONDS, build_vote_response, read_vote
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.logs import log_info
+from tallynet.runtime.pace import Pace
 from tallynet.tally.vector import serialize_vector
 from tallynet.voter_protocol.fields import FormatError
 
@@ -79,8 +86,8 @@ class PhoneRoutes:
             Route(Endpoint.GET_DECISION, self._get_decision),
             Route(Endpoint.GET_SETTINGS, self._pass_request),
             Route(Endpoint.GET_VERSIONS, self._pass_request),
-            Route(Endpoint.GET_MEMBERS, self._pass_request),
-            Route(Endpoint.GET_ATTENDANCE, self._pass_request),
+            Route(Endpoint.GET_MEMBERS, self._pass_round_view),
+            Route(Endpoint.GET_ATTENDANCE, self._pass_round_view),
             Route(Endpoint.GET_GENESIS, self._get_genesis),
             Route(Endpoint.GET_OPENAPI, self._get_openapi),
             *(Route(endpoint, self._refuse_order) for endpoint in orders),
@@ -131,6 +138,8 @@ class PhoneRoutes:
                 progress=replace(status.progress, reason=reason),
             )
         else:
+            if not self._is_status_current(phone):
+                status = replace(status, pace=Pace(), accuracy=None)
             status = adapt_status(status, phone, self._is_connected)
         error = status.progress.reason if status.cause == "storage_failing" else None
         erased_round = status.last_final_round  # a phone stores no other peer's vote
@@ -140,15 +149,28 @@ class PhoneRoutes:
         return attach_diagnosis(status, time.time())
 
     async def _fetch_status(self) -> PeerStatus:
+        """A ready phone waits briefly for a status of its own round."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                await self._request_status()
+                while (phone := self._ready_phone) and not self._is_status_current(phone):
+                    if not self._is_connected:
+                        break
+                    await self._wait_for_progress(STATUS_INTERVAL_SECONDS)
+                    await self._request_status()
+        return self._describe_status()
+
+    def _is_status_current(self, phone: RunningPhone) -> bool:
+        return self._status.last_final_round == phone.state.last_final_round
+
+    async def _request_status(self) -> None:
         phone, host, is_ready = self._phone, self._host, self._ready_phone is not None
         interval = STATUS_INTERVAL_SECONDS * (1 if is_ready else 10)
         if phone and host and not self._refresh and time.monotonic() > self._status_time + interval:
             self._refresh = asyncio.Event()
             host.start_task(self._refresh_status(phone, self._refresh))
         if is_ready and self._refresh is not None:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._refresh.wait(), STATUS_TIMEOUT_SECONDS)
-        return self._describe_status()
+            await self._refresh.wait()
 
     async def _refresh_status(self, phone: RunningPhone, done: asyncio.Event) -> None:
         status: PeerStatus | None = None
@@ -161,7 +183,8 @@ class PhoneRoutes:
             except msgspec.DecodeError as error:
                 raise FormatError(f"the status is invalid: {error}") from error
             self._status, self._is_connected = status, True
-            if phone.is_ready and status.state != "ready":  # another may have newer figures
+            is_behind = status.last_final_round < phone.state.last_final_round
+            if phone.is_ready and (status.state != "ready" or is_behind):  # another may be newer
                 raise ServerError("stale", "the gateway is catching up")
 
         with contextlib.suppress(RefusedError):
@@ -228,6 +251,9 @@ class PhoneRoutes:
     async def _get_record(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         await self._wait_until_final(round_number, parse_timeout(request))
+        assert self._phone is not None
+        if not 1 <= round_number <= self._phone.state.last_final_round + 1:
+            raise ApiError(404, "round_not_open", f"round {round_number} is not open yet")
         return await self._try_servers(partial(read_record, round_number), MINIMUM_FETCH_SECONDS)
 
     async def _get_labels(self, request: Request) -> Response:
@@ -276,6 +302,16 @@ class PhoneRoutes:
         await self._wait_until_final(0, parse_timeout(request))
         read = partial(read_result, _format_target(request))
         return await self._try_servers(read, MINIMUM_READ_SECONDS)
+
+    async def _pass_round_view(self, request: Request) -> Response:
+        """The answer names a final round, which must be this phone's or become so."""
+        await self._wait_until_final(0, parse_timeout(request))
+        read = partial(read_round_view, _format_target(request))
+        response = await self._try_servers(read, MINIMUM_READ_SECONDS)
+        number = parse_final_round(response) or 0
+        if not await self._wait_until_final(number, MINIMUM_FETCH_SECONDS):
+            raise ApiError(503, "catching_up", f"this phone is fetching the final round {number}")
+        return response
 
     async def _try_servers(
         self,

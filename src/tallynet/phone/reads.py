@@ -13,6 +13,7 @@ from tallynet.protocol.records.decision import Decision, Final
 from tallynet.runtime.api.exchange import Response
 from tallynet.voter_protocol.bodies import Body, require_section
 from tallynet.voter_protocol.certificates import VerificationError
+from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import Read
 
 READ_SOCKET_TIMEOUT_SECONDS = 45.0  # a server may fetch and encode a tally first
@@ -40,9 +41,41 @@ async def read_result(target: str, session: Session, url: str) -> Response:
     return response
 
 
+class _RoundView(msgspec.Struct):
+    """The members have the first field, and the attendance has the second."""
+
+    last_final_round: int | None = None
+    round: int = 1
+
+
+def parse_final_round(response: Response) -> int | None:
+    """Return the last final round according to the members or the attendance; None for an error."""
+    if response.status != 200:
+        return None
+    try:
+        view = msgspec.json.decode(response.body, type=_RoundView)
+    except msgspec.DecodeError as error:
+        raise FormatError(f"the answer is invalid: {error}") from error
+    return view.round - 1 if view.last_final_round is None else view.last_final_round
+
+
+async def read_round_view(target: str, session: Session, url: str) -> Response:
+    """Like `read_result`, but the server must have the round that was final here at the request."""
+    last_final_round = session.state.last_final_round
+    response = await read_result(target, session, url)
+    if (number := parse_final_round(response)) is not None and number < last_final_round:
+        raise ServerError("stale", f"round {last_final_round} is not final there")
+    return response
+
+
 async def read_record(round_number: int, session: Session, url: str) -> Response:
-    """A record is final exactly if its round is so on this phone, and is then checked."""
+    """A record is final exactly if its round is so on this phone, and is then checked.
+
+    The round must be open or final on this phone.
+    """
     response = await read_target(f"/v1/rounds/{round_number}", session, url)
+    if response.status == 404:
+        raise ServerError("stale", f"round {round_number} is not open there")
     try:
         record = None
         if response.status == 200:

@@ -83,7 +83,7 @@ class RunningPhone:
     def vote_state(self) -> Literal["none", "pending", "admitted"]:
         """Of the round after the last final one. A lost or old disk lacks that vote's receipt."""
         state, stored = self.state, self._stored_vote_state
-        position = (state.server_list.sequence, self.last_decided_round + 1, self._attempt)
+        position = (state.server_list.sequence, self.last_decided_round + 1, self.attempt)
         is_reported = state.decided_result is None and self._watch.has_admission(*position)
         return "admitted" if is_reported and stored == "none" else stored
 
@@ -94,7 +94,7 @@ class RunningPhone:
         if (result := self.state.decided_result) is not None:
             has_receipt = result.statement.attempt in record.attempts.values()
             return "admitted" if has_receipt or record.is_counted else "none"
-        if max(record.attempts.values(), default=0) >= self._attempt:
+        if max(record.attempts.values(), default=0) >= self.attempt:
             return "admitted"
         return "none" if self.state.vote is None else "pending"
 
@@ -110,7 +110,7 @@ class RunningPhone:
         if round_number <= self.last_decided_round:
             return self._check_decided_vote(round_number, record, attempt)
         is_taken, stored_digest = self._stored_vote_state == "admitted", self._get_vote_digest()
-        if attempt >= self._attempt:
+        if attempt >= self.attempt:
             if stored_digest != digest:  # only a stored vector is sent again after an abort
                 self._store_vote(vector, digest)
             return VoteResult(VoteState.ACKNOWLEDGED, attempt)
@@ -148,7 +148,7 @@ class RunningPhone:
         return REVOKED_DELAY_SECONDS if is_revoked else RETRY_DELAY_SECONDS
 
     @property
-    def _attempt(self) -> int:
+    def attempt(self) -> int:
         """That of the open round."""
         status = self._status
         is_current = status is not None and status.last_decided_round == self.last_decided_round
@@ -263,7 +263,7 @@ class RunningPhone:
 
     def _handle_status(self, status: Status) -> None:
         is_open = status.last_decided_round == self.last_decided_round
-        if self._is_behind() or (is_open and status.attempt > self._attempt):
+        if self._is_behind() or (is_open and status.attempt > self.attempt):
             self._request_visit()
         self._platform.notify_progress()
 

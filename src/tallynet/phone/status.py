@@ -58,8 +58,27 @@ def build_offline_status(index: int, registry: Registry, settings: Settings) -> 
     )
 
 
+def _clear_round_fields(status: _Status, phone: RunningPhone) -> _Status:
+    """`status` describes another round than the phone's, of which no count is then known."""
+    cause, old, held = status.cause, status.progress, phone.state.decided_result
+    progress = Progress(0, old.quorum, old.reachable_count, old.reason, unreachable=old.unreachable)
+    if cause in _NETWORK_CAUSES - {"no_quorum"}:
+        cause = "waiting_for_votes" if held is None else "deciding"
+        progress = replace(progress, reason="no count of this round has reached this peer")
+    return replace(
+        status,
+        attempt=phone.attempt if held is None else held.statement.attempt,
+        height=status.height + status.unconfirmed_decision_count,
+        unconfirmed_decision_count=0,
+        cause=cause,
+        progress=progress,
+    )
+
+
 def adapt_status(status: _Status, phone: RunningPhone, is_connected: bool) -> _Status:
     """`status` is the last one of a gateway. `is_connected`: the last request for it succeeded."""
+    if status.last_final_round != phone.state.last_final_round:
+        status = _clear_round_fields(status, phone)
     state, cause, progress = phone.state, status.cause, status.progress
     if phone.refusal is not None:
         cause = REFUSAL_CAUSES.get(phone.refusal.code, "catching_up")

@@ -59,14 +59,14 @@ class SignatureReply(Message, tag=115):
     admissions: tuple[tuple[RoundNumber, RoundNumber, PeerIndex], ...] = ()
 
 
-class PhoneVectorRequest(Message, tag=175):
+class PhoneVectorRequest(Message, tag=180):
     """Asks whether the receiver has that vector of the open round, stored or pending."""
 
     voter: PeerIndex
     vote_id: NewVoteId
 
 
-class PhoneVectorReply(Message, tag=176):
+class PhoneVectorReply(Message, tag=181):
     voter: PeerIndex
     vote_id: NewVoteId
     has_vector: bool
