@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -246,7 +247,7 @@ def test_submit_names_an_order_that_another_ledger_has_overtaken(
     create_running_cluster, monkeypatch
 ):
     cluster, sequences = create_running_cluster(1), itertools.count(10**9, 10)
-    clock = SimpleNamespace(time=lambda: next(sequences))
+    clock = SimpleNamespace(**vars(time) | {"time": lambda: next(sequences)})
     monkeypatch.setattr("tallynet.cluster.key_orders.time", clock)
     key_id = add_key(cluster)
     submit_orders(cluster)
