@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from cryptography.hazmat.primitives import serialization
 from msgspec.structs import replace
 
 from tallynet.cluster import creation
@@ -36,6 +37,15 @@ from tests.gateway.phone import Phone, Reply
 TASK = Task(PROBE_COUNT, CLASS_COUNT, "")
 NO_GATEWAYS = types.SimpleNamespace(server_list=b"", write_peer_files=lambda *_: None)
 RETRIED_CODES = ("no_answer", "unavailable", "overloaded", "rate_limited", "round_not_open")
+
+
+def write_tls_files(directory, authority):
+    key = derive_signing_key(b"tls").private_key
+    certificate = authority.issue_certificate("127.0.0.1", key.public_key())
+    (directory / "gateway.crt").write_bytes(certificate)
+    formats = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
+    encoded_key = key.private_bytes(*formats, serialization.NoEncryption())
+    (directory / "gateway.key").write_bytes(encoded_key)
 
 
 def open_connection(server_list, server, timeout=15):
@@ -137,7 +147,13 @@ class Network:
 
 @contextlib.contextmanager
 def create_network(
-    directory, server_count, phone_count, has_gateways=True, minority=(), **settings
+    directory,
+    server_count,
+    phone_count,
+    has_gateways=True,
+    minority=(),
+    has_own_ports=True,
+    **settings,
 ):
     """No server runs yet. Each takes three ports of 31, and a fourth if there is a `minority`.
 
@@ -151,7 +167,7 @@ def create_network(
             roster[index] = replace(roster[index], host=MINORITY_HOST)
         roster += [RosterEntry(ANY_HOST, 1, 1, intermittent=True)] * phone_count
         gateway_ports = ports[2 * server_count :]
-        first_port = gateway_ports[0] if has_gateways else None
+        first_port = gateway_ports[0] if has_gateways and has_own_ports else None
         with pytest.MonkeyPatch.context() as patch:
             if not has_gateways:  # as release 0.2.0 created it
                 patch.setattr(creation, "InitialGateways", lambda *_: NO_GATEWAYS)

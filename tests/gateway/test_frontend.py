@@ -1,20 +1,25 @@
-"""The limits of the HTTPS server, with a peer that echoes each body."""
+"""The limits of the HTTPS server, with a peer that echoes each body and two workers.
+
+The workers run in the test's event loop, so that it can change their limits.
+"""
 
 import asyncio
 import contextlib
 import socket
 import ssl
+import types
 from random import Random
 
 import pytest
-from cryptography.hazmat.primitives import serialization
 
 from tallynet.cluster.gateway_authority import GatewayAuthority
-from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
+from tallynet.protocol.roles.gateway.answers import Answer
 from tallynet.runtime.event_loop import EventLoop
-from tallynet.runtime.gateway import connections, frontend, service
-from tallynet.voter_protocol.keys import derive_signing_key
+from tallynet.runtime.gateway import admission, connections, frontend, worker_pool
+from tallynet.runtime.gateway.channel import PhoneRequest
+from tallynet.runtime.gateway.worker import Worker
 from tests.cluster.support import HANG_TIMEOUT_SECONDS
+from tests.gateway.processes import write_tls_files
 from tests.voter_protocol.support import mutate_bytes
 
 HOST, MAX_BODY_BYTES = "127.0.0.1", 1_000
@@ -52,36 +57,36 @@ async def read_until_closed(reader):
     return b""
 
 
-@pytest.fixture
-def run_with_frontend(tmp_path):
-    authority, key = GatewayAuthority(tmp_path), derive_signing_key(b"tls").private_key
-    (tmp_path / "gateway.crt").write_bytes(authority.issue_certificate(HOST, key.public_key()))
-    formats = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
-    (tmp_path / "gateway.key").write_bytes(
-        key.private_bytes(*formats, serialization.NoEncryption())
-    )
+def echo_body(route, query, body, send_answer):
+    send_answer(Answer(200, body))
 
-    async def echo_body(route, query, body):
-        return Answer(200, body)
+
+@pytest.fixture
+def run_with_frontend(tmp_path, monkeypatch):
+    write_tls_files(tmp_path, authority := GatewayAuthority(tmp_path))
+    tasks = []
+
+    def start_worker(directory, *sockets):
+        worker = Worker(directory, *(item.dup() for item in sockets))
+        tasks.append(asyncio.create_task(worker.serve_peer()))
+        return types.SimpleNamespace(pid=0, kill=lambda: None, wait=lambda: None)
+
+    monkeypatch.setattr(worker_pool, "start_worker_process", start_worker)
 
     async def serve_test(run_test, request_rate):
-        server = frontend.Frontend(
-            echo_body,
-            service.load_tls_context(tmp_path),
-            request_rate,
-            MAX_BODY_BYTES,
-            frontend.create_duration_histogram(),
-        )
+        server = admission.Admission(tmp_path, echo_body, request_rate, lambda: MAX_BODY_BYTES)
         with socket.create_server((HOST, 0)) as listener:
             listener.setblocking(False)
-            task = asyncio.create_task(server.serve_until_cancelled([listener]))
+            server.add_listener(listener)
+            server.pool.start()
+            server.pool._add_worker()
             endpoint = Endpoint(listener.getsockname()[1], authority.tls_root)
             await asyncio.wait_for(run_test(endpoint), HANG_TIMEOUT_SECONDS)
-            assert not task.done()
+            assert not any(task.done() for task in tasks)
             for writer in endpoint.writers:
                 writer.transport.abort()
-            task.cancel()
-            await asyncio.gather(task, return_exceptions=True)
+            server.close()
+            await asyncio.gather(*tasks)
 
     def run_test_function(run_test, request_rate=1_000):
         with asyncio.Runner(loop_factory=EventLoop) as runner:
@@ -125,7 +130,7 @@ def test_buffered_uploads_are_bounded(run_with_frontend, monkeypatch):
         assert "Retry-After: " in headers
         assert await endpoint.read_status(GET) == 200
         endpoint.writers[0].transport.abort()
-        while await endpoint.read_status(complete) != 200:
+        while {await endpoint.read_status(complete) for _ in range(2)} != {200}:
             pass
 
     run_with_frontend(run_test)
@@ -143,7 +148,7 @@ def test_connection_without_a_request_is_closed(run_with_frontend, monkeypatch, 
 
 
 def test_connections_are_bounded_and_released(run_with_frontend, monkeypatch):
-    monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 3)
+    monkeypatch.setattr(admission, "MAX_CONNECTION_COUNT", 3)
 
     async def run_test(endpoint):
         for _ in range(3):
@@ -165,6 +170,10 @@ def test_rate_limit_of_one_address_spares_the_others(run_with_frontend):
         answers = await read_until_closed(await endpoint.open_connection(requests))
         assert answers.count(b"HTTP/1.1 200") >= 10
         assert answers.count(b"HTTP/1.1 429") == answers.count(b"Retry-After: ") > 0
+        # The next connections reach both workers. A slow run may have earned a few more tokens.
+        for _ in range(2):
+            answers = await read_until_closed(await endpoint.open_connection(requests))
+            assert answers.count(b"HTTP/1.1 200") < 10
         assert await endpoint.read_status(GET, source="127.0.0.2") == 200
 
     run_with_frontend(run_test, request_rate=1)
@@ -172,7 +181,7 @@ def test_rate_limit_of_one_address_spares_the_others(run_with_frontend):
 
 def test_ipv6_addresses_are_limited_by_network():
     hosts = ["2001:db8::1", "2001:db8::2:1", "2001:db8:0:1::1", "::ffff:192.0.2.1", "192.0.2.1"]
-    groups = list(map(connections.get_address_group, hosts))
+    groups = list(map(admission.get_address_group, hosts))
     assert groups[0] == groups[1] != groups[2] and groups[3] == groups[4]
 
 
@@ -198,18 +207,25 @@ def test_mutated_http_gets_no_server_error(run_with_frontend, monkeypatch):
     run_with_frontend(run_test)
 
 
-def test_full_queue_of_the_peer_is_refused_at_once(monkeypatch):
-    monkeypatch.setattr(service, "MAX_QUEUED_COUNT", 2)
+def test_full_queue_of_the_peer_is_refused_at_once(monkeypatch, tmp_path):
+    monkeypatch.setattr(admission, "MAX_QUEUED_COUNT", 2)
+    monkeypatch.setattr(worker_pool.WorkerPool, "pass_connection", lambda *_: True)
+    answers = []
+    channel = types.SimpleNamespace(send_message=lambda message: answers.append(message.answer))
 
-    def answer_request(route, query, body, send_answer):
-        send_answer(Answer(200, body))
-
-    async def submit_requests():
-        queue = service.PeerQueue(answer_request)
+    async def run_test():
+        server = admission.Admission(tmp_path, echo_body, 100, lambda: MAX_BODY_BYTES)
+        with (
+            socket.create_server((HOST, 0)) as listener,
+            socket.create_connection(listener.getsockname()),
+        ):
+            server.accept_connection(listener.accept()[0])
         for _ in range(2):
-            requests = [queue.submit_request("", {}, b"") for _ in range(3)]
-            *answers, error = await asyncio.gather(*requests, return_exceptions=True)
-            assert answers == [Answer(200, b"")] * 2
-            assert isinstance(error, RefusalError) and error.answer.status_code == 503
+            for _ in range(3):
+                server.handle_request(channel, PhoneRequest(0, 0, 0.0, "", {}, b""))
+            assert [(item.status_code, item.retry_after_seconds) for item in answers] == [(503, 2)]
+            await asyncio.sleep(0)
+            assert answers[1:] == [Answer(200, b"")] * 2
+            answers.clear()
 
-    asyncio.run(submit_requests())
+    asyncio.run(run_test())

@@ -3,8 +3,10 @@
 import itertools
 import math
 from abc import ABC, abstractmethod
+from collections.abc import Callable
+from typing import Any
 
-from tallynet.protocol.interface import Effects, WriteBatch
+from tallynet.protocol.interface import Effects, Job, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import split_frames
 from tallynet.protocol.peer import Peer
@@ -35,6 +37,8 @@ class PeerDriver(ABC):
                     self._send_messages(peer, messages)
         for peer in effects.connections:
             self._connect_peer(peer)
+        for job, callback in effects.jobs:
+            self._start_job(job, callback)
         self._deadline = effects.deadline
         if self._deadline < self._timer_deadline:  # a timer that is too early restarts itself
             self._restart_timer()
@@ -58,6 +62,9 @@ class PeerDriver(ABC):
     @abstractmethod
     def _start_timer(self, delay: float) -> None:
         """Replace the previous timer."""
+
+    @abstractmethod
+    def _start_job(self, job: Job, callback: Callable[[Any], None]) -> None: ...
 
     @abstractmethod
     def _start_write(self, batch: WriteBatch) -> None: ...

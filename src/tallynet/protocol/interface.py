@@ -1,8 +1,8 @@
 """The values that cross the boundary between `Peer` and its driver (runtime or simulator)."""
 
 import enum
-from collections.abc import Collection, Mapping
-from typing import TYPE_CHECKING, Literal, NamedTuple, Protocol
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
 
 from msgspec import Struct
 
@@ -70,6 +70,17 @@ class WriteBatch(Struct):
     deletions: set[Key] = set()  # none of them is in `rows`
 
 
+class Job(NamedTuple):
+    """A computation that the driver may run in another process, so all of it must be picklable."""
+
+    function: Callable[..., object]  # it takes `shared`, then `arguments`, and never returns None
+    shared: tuple[object, ...]  # large objects that recur; each is sent to a process only once
+    arguments: tuple[object, ...]
+
+    def compute_result(self) -> object:
+        return self.function(*self.shared, *self.arguments)
+
+
 class Effects(Struct):
     """What the driver must do after a sequence of events."""
 
@@ -84,6 +95,8 @@ class Effects(Struct):
     has_progress: bool
     # Peers whose last frame of `messages` gets a trailer; see `Outbox.send_trailer`.
     trailers: set[int]
+    # Each with its callback, for `Peer.handle_job_result`.
+    jobs: Sequence[tuple[Job, Callable[[Any], None]]] = ()
 
 
 class VoteState(enum.Enum):

@@ -7,6 +7,7 @@ The driver reports events through the `handle_` methods, then calls `collect_eff
 import math
 from collections.abc import Callable, Sequence
 from random import Random
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -343,6 +344,13 @@ class Peer:
         self._clock.advance_time(now)
         self._write_time = math.inf
         self._disk.handle_write_done()
+
+    def handle_job_result(
+        self, callback: Callable[[Any], None], result: object, now: float
+    ) -> None:
+        """`result` is None if the process that ran the job has failed."""
+        self._clock.advance_time(now)
+        callback(result)
 
     def handle_timeout(self, now: float) -> None:
         self._clock.advance_time(now)

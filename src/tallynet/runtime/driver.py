@@ -6,7 +6,7 @@ import secrets
 import time
 from collections.abc import Callable, Mapping
 from functools import partial
-from typing import TYPE_CHECKING, cast
+from typing import Any, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -15,7 +15,7 @@ from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.diagnosis import DIVERGENCE_REASON
 from tallynet.protocol.driver import TIMER_RESOLUTION_SECONDS, PeerDriver
-from tallynet.protocol.interface import Cause, Status, WriteBatch
+from tallynet.protocol.interface import Cause, Job, Status, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import (
     TRAILER_FRAME,
@@ -32,6 +32,7 @@ from tallynet.runtime.archives import ArchiveCleaner
 from tallynet.runtime.contacts import ContactWriter
 from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableError
 from tallynet.runtime.directory import PeerDirectory
+from tallynet.runtime.gateway.admission import Admission
 from tallynet.runtime.gateway.shared_port import SharedPort
 from tallynet.runtime.guarded_requests import GuardedRequests
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
@@ -43,9 +44,6 @@ from tallynet.runtime.transfer_monitor import SlowTransfer
 from tallynet.runtime.transport import Transport
 from tallynet.tally.labels import Labels
 from tallynet.voter_protocol.keys import derive_signing_key
-
-if TYPE_CHECKING:
-    from prometheus_client import Histogram
 
 # A successor needs three round trips. If all servers stop together, none follows.
 HANDOVER_TIMEOUT_SECONDS = 1.0
@@ -112,7 +110,7 @@ class Driver(PeerDriver):
         self.shared_port = SharedPort(self.transport.limits) if is_shared else None
         self.storage_error: str | None = None
         self.commit_count = 0
-        self.gateway_durations: Histogram | None = None
+        self.admission: Admission | None = None  # a gateway sets it
         self._loop = asyncio.get_running_loop()
         # Completes when the driver stops, with the exception that stopped it, if any.
         self.stopped: asyncio.Future[BaseException | None] = self._loop.create_future()
@@ -401,6 +399,14 @@ class Driver(PeerDriver):
     def _handle_timer(self) -> None:
         if self._check_timer():
             self._report_event(self.peer.handle_timeout)
+
+    def _start_job(self, job: Job, callback: Callable[[Any], None]) -> None:
+        def report_result(result: object) -> None:
+            if not self.stopped.done():
+                self._report_event(partial(self.peer.handle_job_result, callback, result))
+
+        if self.admission is None or not self.admission.pool.start_job(job, report_result):
+            self._loop.call_soon(lambda: report_result(job.compute_result()))
 
     def _start_write(self, batch: WriteBatch) -> None:
         if not self.stopped.done():

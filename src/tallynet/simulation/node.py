@@ -10,7 +10,7 @@ from tallynet.protocol.driver import PeerDriver
 from tallynet.protocol.environment.disk import build_initial_batch
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.genesis import Member
-from tallynet.protocol.interface import Effects, WriteBatch
+from tallynet.protocol.interface import Effects, Job, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.records.registry import Registry
@@ -353,6 +353,17 @@ class Process(PeerDriver):
     def _handle_timer(self, timer_number: int) -> None:
         if timer_number == self._timer_number and self.is_running and self._check_timer():
             self.add_event("timer", self.peer.handle_timeout)
+
+    def _start_job(self, job: Job, callback: Callable[[Any], None]) -> None:
+        """Jobs take as long as fsyncs, so they end in any order, and also at a later height."""
+
+        def finish_job() -> None:
+            if self.is_running:
+                self.add_event("job", self.peer.handle_job_result, callback, job.compute_result())
+
+        scenario = self._scenario
+        delay = self._random.uniform(scenario.min_sync_seconds, scenario.max_sync_seconds)
+        self._scheduler.call_later(delay, finish_job)
 
     def _start_write(self, batch: WriteBatch) -> None:
         if self._batch is not None:

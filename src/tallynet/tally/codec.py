@@ -99,7 +99,7 @@ class VectorCodec:
 
     def prepare_slices(self, slice_count: int) -> None:
         """Precompute the part of `encode_slices` that depends only on the reference."""
-        if self.reference is not None:
+        if self.reference is not None and slice_count not in self._slice_orders:
             self._slice_orders[slice_count] = self._sort_probes(self.reference, slice_count)
 
     def encode_slices(self, vector: Vector, slice_count: int) -> list[bytes]:

@@ -1,10 +1,11 @@
 """What components ask of the driver, collected until `Peer` hands it over."""
 
 from collections import Counter, deque
-from typing import Protocol
+from collections.abc import Callable
+from typing import Any, Protocol
 
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.interface import Effects, WriteBatch
+from tallynet.protocol.interface import Effects, Job, WriteBatch
 from tallynet.protocol.messages.base import Message
 
 
@@ -22,6 +23,9 @@ class Outbox(Protocol):
     def open_connection(self, peer: int) -> None:
         """Announce that `peer` will be needed soon."""
 
+    def submit_job(self, job: Job, callback: Callable[[Any], None]) -> None:
+        """Call `callback` in a later event with the result, or with None if the job was lost."""
+
     def notify_progress(self) -> None:
         """Have the waiting client requests polled again."""
 
@@ -38,13 +42,13 @@ class PeerOutbox:
         self._messages: list[tuple[int, Message]] = []
         self._connections: list[int] = []
         self._trailers: set[int] = set()
+        self._jobs: list[tuple[Job, Callable[[Any], None]]] = []
         self._has_progress = False
 
     @property
     def has_effects(self) -> bool:
-        return bool(
-            self._messages or self._local_messages or self._connections or self._has_progress
-        )
+        has_messages = self._messages or self._local_messages
+        return bool(has_messages or self._connections or self._jobs or self._has_progress)
 
     def send_message(self, peer: int, message: Message) -> None:
         if peer == self._own_index:
@@ -59,6 +63,9 @@ class PeerOutbox:
     def open_connection(self, peer: int) -> None:
         if peer != self._own_index:
             self._connections.append(peer)
+
+    def submit_job(self, job: Job, callback: Callable[[Any], None]) -> None:
+        self._jobs.append((job, callback))
 
     def notify_progress(self) -> None:
         self._has_progress = True
@@ -75,4 +82,6 @@ class PeerOutbox:
         )
         self._messages, self._connections, self._has_progress = [], [], False
         self._trailers = set()
+        if self._jobs:
+            effects.jobs, self._jobs = self._jobs, []
         return effects

@@ -32,6 +32,7 @@ class PhoneUpload(AttemptMessage, tag=112):
     voter: PeerIndex
     vote_id: NewVoteId
     slices: list[bytes]
+    fragments: list[bytes] | None = None  # of `slices`, if the gateway is its own delegate
 
 
 class PhoneAdmissions(Message, tag=113):

@@ -23,8 +23,8 @@ from tallynet.tally.accuracy import FleetAccuracy
 def render_metrics(driver: Driver) -> bytes:
     registry = CollectorRegistry()
     registry.register(_PeerCollector(driver))
-    if driver.gateway_durations is not None:
-        registry.register(driver.gateway_durations)
+    if driver.admission is not None:
+        registry.register(driver.admission.durations)
     ProcessCollector(registry=registry)
     return generate_latest(registry)
 
@@ -129,6 +129,11 @@ class _PeerCollector(Collector):
         disk, gateway = _measure_disk(driver.directory.state_path), driver.peer.gateway
         gauges = (
             ("connections", "Established peer connections.", driver.transport.count_connections()),
+            (
+                "gateway_workers",
+                "The worker processes of this gateway that are running.",
+                None if driver.admission is None else driver.admission.pool.worker_count,
+            ),
             (
                 "gateway_signing",
                 "1 while this gateway signs certificates for phones.",

@@ -1,1 +1,1 @@
-"""HTTPS for phones. Only `config.py` may be imported by a peer that is no gateway."""
+"""HTTPS for phones. `worker.py`, `frontend.py` and `connections.py` run in worker processes."""

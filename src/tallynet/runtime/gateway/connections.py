@@ -1,41 +1,34 @@
-"""Accepts the connections of phones, and limits their number, rate and lifetime.
-
-The limits apply before the TLS handshake, and leave the peer's own connections their descriptors.
-"""
+"""Terminates TLS on the connections of phones, and limits their lifetime."""
 
 import asyncio
 import contextlib
-import ipaddress
 import logging
 import socket
 import ssl
 import time
-from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
-from typing import Any
+from collections.abc import Awaitable, Callable
+from typing import Any, NamedTuple
 
 from aiohttp import web
 
-from tallynet.protocol.roles.gateway.answers import RefusalError
-from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
-from tallynet.runtime.hosts import parse_address
-
-MAX_CONNECTION_COUNT = 4_096
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
 IDLE_TIMEOUT_SECONDS = 15.0  # until the headers of the next request are complete
 # Half of it is left for the last request. A client that reads no answer is dropped at its end.
 LIFETIME_SECONDS = 120.0
-ACCEPT_RETRY_SECONDS = 0.1
 # Malformed requests are common on the internet, and aiohttp logs each with a traceback.
 _DISABLED_LOGGER = logging.Logger("aiohttp.server", logging.CRITICAL)
 
 
-def get_address_group(host: str) -> str:
-    """Return what one client controls: an IPv4 address, or an IPv6 network of 64 bits."""
-    address = parse_address(host)
-    if isinstance(address, ipaddress.IPv6Address):
-        return str(ipaddress.IPv6Network((address.packed, 64), strict=False))
-    return str(address)
+class ConnectionState(NamedTuple):
+    connection_id: int
+    max_body_bytes: int
+    start_time: float
+    is_closed: asyncio.Event
+
+    @property
+    def is_reusable(self) -> bool:
+        """Whether the connection has the time for another request."""
+        return time.monotonic() < self.start_time + LIFETIME_SECONDS / 2
 
 
 class HttpsServer(web.Server):
@@ -43,9 +36,7 @@ class HttpsServer(web.Server):
         self,
         handle_request: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]],
         tls_context: ssl.SSLContext,
-        request_rate: int,
     ) -> None:
-        """An address may connect at twice its `request_rate`, so that it first gets 429."""
         super().__init__(
             handle_request,
             keepalive_timeout=IDLE_TIMEOUT_SECONDS,
@@ -54,66 +45,34 @@ class HttpsServer(web.Server):
             auto_decompress=False,
         )
         self._tls_context = tls_context
-        self._limiter = RateLimiter("connections", 2 * request_rate, 20 * request_rate)
-        self._max_address_count = 10 * request_rate
-        self._address_counts: Counter[str] = Counter()
         self._tasks: set[asyncio.Task[None]] = set()  # one for each connection
-        self._states: dict[Any, tuple[float, asyncio.Event]] = {}  # by handler: start, and closure
+        self._states: dict[Any, ConnectionState] = {}  # by handler
 
-    async def accept_connections(self, listeners: Sequence[socket.socket]) -> None:
-        """Run until cancelled, and then close every connection."""
-        try:
-            await asyncio.gather(
-                asyncio.Event().wait(), *map(self._accept_from_listener, listeners)
-            )
-        finally:
-            for task in self._tasks:
-                task.cancel()
-            await asyncio.gather(*self._tasks, return_exceptions=True)
-
-    def accept_connection(self, connection: socket.socket) -> None:
-        group = None
-        with contextlib.suppress(OSError):  # it has been reset
-            group = get_address_group(connection.getpeername()[0])
-        if group is None or not self._reserve_connection(group):
-            connection.close()
-            return
-        self._tasks.add(task := asyncio.create_task(self._serve_connection(connection, group)))
+    def accept_connection(
+        self, connection: socket.socket, connection_id: int, max_body_bytes: int
+    ) -> asyncio.Task[None]:
+        """Return a task that ends with the connection."""
+        state = ConnectionState(connection_id, max_body_bytes, time.monotonic(), asyncio.Event())
+        self._tasks.add(task := asyncio.create_task(self._serve_connection(connection, state)))
         task.add_done_callback(self._tasks.discard)
+        return task
 
-    def is_reusable(self, request: web.BaseRequest) -> bool:
-        """Return whether the connection of `request` has the time for another one."""
-        state = self._states.get(request.protocol)
-        return state is not None and time.monotonic() < state[0] + LIFETIME_SECONDS / 2
+    async def close_connections(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def find_state(self, request: web.BaseRequest) -> ConnectionState | None:
+        """Return None if the connection of `request` is closed."""
+        return self._states.get(request.protocol)
 
     def connection_lost(self, handler: Any, exc: BaseException | None = None) -> None:
         super().connection_lost(handler, exc)
         if handler in self._states:
-            self._states[handler][1].set()
+            self._states[handler].is_closed.set()
 
-    async def _accept_from_listener(self, listener: socket.socket) -> None:
-        while True:
-            try:
-                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
-            except OSError:  # such as a reset, or too many open files
-                await asyncio.sleep(ACCEPT_RETRY_SECONDS)
-            else:
-                self.accept_connection(connection)
-
-    def _reserve_connection(self, group: str) -> bool:
-        is_full = len(self._tasks) >= MAX_CONNECTION_COUNT
-        if is_full or self._address_counts[group] >= self._max_address_count:
-            return False
-        try:
-            self._limiter.take_token(group, time.monotonic())
-        except RefusalError:
-            return False
-        self._address_counts[group] += 1
-        return True
-
-    async def _serve_connection(self, connection: socket.socket, group: str) -> None:
-        handler, closed = self(), asyncio.Event()
-        self._states[handler] = (time.monotonic(), closed)
+    async def _serve_connection(self, connection: socket.socket, state: ConnectionState) -> None:
+        self._states[handler := self()] = state
         try:
             with contextlib.suppress(OSError):  # it includes TLS errors and timeouts
                 transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
@@ -122,11 +81,10 @@ class HttpsServer(web.Server):
                     ssl=self._tls_context,
                     ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
                 )
-                with contextlib.ExitStack() as resources:
-                    resources.callback(transport.abort)
-                    await asyncio.wait_for(closed.wait(), LIFETIME_SECONDS)
+                try:
+                    async with asyncio.timeout(LIFETIME_SECONDS):
+                        await state.is_closed.wait()
+                finally:
+                    transport.abort()
         finally:
             del self._states[handler]
-            self._address_counts[group] -= 1
-            if not self._address_counts[group]:
-                del self._address_counts[group]

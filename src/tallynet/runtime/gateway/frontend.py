@@ -1,35 +1,21 @@
 """Reads the HTTP requests of phones within their limits, and passes them to the peer."""
 
 import asyncio
-import socket
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
-from prometheus_client import Histogram
 
 from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
-from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
-from tallynet.protocol.roles.gateway.routes import ROUTES
-from tallynet.runtime.gateway.connections import HttpsServer, get_address_group
+from tallynet.runtime.gateway.connections import HttpsServer
 
 BODY_TIMEOUT_SECONDS = 30.0
-MAX_BUFFERED_BYTES = 256 * 2**20  # of all bodies that are being received
-ADDRESS_BURST_SECONDS = 10
+MAX_BUFFERED_BYTES = 128 * 2**20  # of all bodies that one worker is receiving
 
-SubmitRequest = Callable[[str, Mapping[str, str], bytes], Awaitable[Answer]]
-
-
-def create_duration_histogram() -> Histogram:
-    return Histogram(
-        "tallynet_gateway_request_seconds",
-        "Requests of phones, from their headers to their answers.",
-        ("route", "status"),
-        registry=None,
-        buckets=(0.01, 0.1, 0.5, 1, 2, 3, 5, 10, 30),
-    )
+# It takes the connection's id, the time of the headers, the route, the query and the body.
+SubmitRequest = Callable[[int, float, str, Mapping[str, str], bytes], Awaitable[Answer]]
 
 
 class Frontend:
@@ -38,39 +24,26 @@ class Frontend:
     def __init__(
         self,
         submit_request: SubmitRequest,
+        report_refusal: Callable[[str, int, float], None],
         tls_context: ssl.SSLContext,
-        request_rate: int,
-        max_body_bytes: int,
-        durations: Histogram,
     ) -> None:
-        """`request_rate` is per second and address."""
+        """`report_refusal` takes the route, status and duration of an answer without the peer."""
+        self.server = HttpsServer(self._handle_request, tls_context)
         self._submit_request = submit_request
-        self._max_body_bytes = max_body_bytes
-        self._server = HttpsServer(self._handle_request, tls_context, request_rate)
-        self._limiter = RateLimiter(
-            "requests of an address", request_rate, ADDRESS_BURST_SECONDS * request_rate
-        )
+        self._report_refusal = report_refusal
         self._buffered_bytes = 0
-        self._durations = durations
-
-    async def serve_until_cancelled(self, listeners: Sequence[socket.socket]) -> None:
-        await self._server.accept_connections(listeners)
-
-    def accept_connection(self, connection: socket.socket) -> None:
-        self._server.accept_connection(connection)
 
     async def _handle_request(self, request: web.BaseRequest) -> web.Response:
         route, start_time = f"{request.method} {request.path}", time.monotonic()
+        if (state := self.server.find_state(request)) is None:
+            raise web.HTTPRequestTimeout
         try:
-            self._limiter.take_token(get_address_group(request.remote or ""), start_time)
-            body = await self._read_body(request)
-            answer = await self._submit_request(route, dict(request.query), body)
+            body = await self._read_body(request, state.max_body_bytes)
+            query = dict(request.query)
+            answer = await self._submit_request(state.connection_id, start_time, route, query, body)
         except RefusalError as error:
             answer = error.answer
-        durations = self._durations.labels(
-            route if route in ROUTES else "other", answer.status_code
-        )
-        durations.observe(time.monotonic() - start_time)
+            self._report_refusal(route, answer.status_code, time.monotonic() - start_time)
         response = web.Response(status=answer.status_code, body=answer.body)
         response.headers.update({"Cache-Control": "no-store", "Server": "tallynet"})
         response.content_type = "application/octet-stream"
@@ -78,12 +51,12 @@ class Frontend:
             response.content_type, response.charset = "text/plain", "utf-8"
         if answer.retry_after_seconds is not None:
             response.headers["Retry-After"] = str(answer.retry_after_seconds)
-        if not self._server.is_reusable(request):
+        if not state.is_reusable:
             response.force_close()
         return response
 
-    async def _read_body(self, request: web.BaseRequest) -> bytes:
-        self._check_size(request.content_length or 0)
+    async def _read_body(self, request: web.BaseRequest, max_size: int) -> bytes:
+        self._check_size(request.content_length or 0, max_size)
         body = bytearray()
         try:
             async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
@@ -92,7 +65,7 @@ class Frontend:
                 async for chunk in request.content.iter_any():
                     body += chunk
                     self._buffered_bytes += len(chunk)
-                    self._check_size(len(body))
+                    self._check_size(len(body), max_size)
         except TimeoutError:
             message = f"the body is incomplete after {BODY_TIMEOUT_SECONDS:g} s"
             raise RefusalError("timeout", message) from None
@@ -102,8 +75,8 @@ class Frontend:
             self._buffered_bytes -= len(body)
         return bytes(body)
 
-    def _check_size(self, size: int) -> None:
-        if size > self._max_body_bytes:
-            raise RefusalError("too_large", f"the body exceeds {self._max_body_bytes} bytes")
+    def _check_size(self, size: int, max_size: int) -> None:
+        if size > max_size:
+            raise RefusalError("too_large", f"the body exceeds {max_size} bytes")
         if size and self._buffered_bytes > MAX_BUFFERED_BYTES:
             raise RefusalError("overloaded", "too many uploads are in progress")

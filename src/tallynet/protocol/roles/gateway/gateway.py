@@ -37,6 +37,8 @@ from tallynet.protocol.roles.gateway.tunnel import Content, Tunnel, forward_mess
 from tallynet.protocol.roles.gateway.vector_search import VectorSearches, answer_vector_request
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.voter_protocol.bodies import MAX_ENVELOPE_BYTES
+from tallynet.voter_protocol.codec import compute_max_payload_size
 from tallynet.voter_protocol.keys import SigningKey
 
 
@@ -152,6 +154,9 @@ class Gateway:
 
     def _dispatch_content(self, source: int, content: Content) -> None:
         self.handlers[type(content)](source, content)
+
+    def compute_max_body_size(self) -> int:
+        return compute_max_payload_size(self._history.epoch.settings.task) + MAX_ENVELOPE_BYTES
 
     def check_timeouts(self) -> None:
         self.signer.check_timeouts()

@@ -1,8 +1,9 @@
 """Gets the votes of phones admitted, in whichever cell they belong to.
 
-1. The gateway announces the vote to the cell's leader, and names a *delegate* among the holders.
-2. If the cell has no vote of the phone, the leader asks for it, and the delegate disperses it.
-3. Once the vote is committed, the leader tells the listed servers, and they sign its receipt.
+1. A job checks the payload, and transcodes it for the cell.
+2. The gateway announces the vote to the cell's leader, and names a *delegate* among the holders.
+3. If the cell has no vote of the phone, the leader asks for it, and the delegate disperses it.
+4. Once the vote is committed, the leader tells the listed servers, and they sign its receipt.
 
 The gateway stores nothing: a phone repeats its vote until it has a receipt.
 """
@@ -10,12 +11,14 @@ The gateway stores nothing: a phone repeats its vote until it has a receipt.
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import PendingRequest
+from tallynet.protocol.interface import Job
 from tallynet.protocol.messages.gateway import (
     PhoneAdmitRequest,
     PhoneUpload,
@@ -26,20 +29,39 @@ from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.roles.gateway.answers import CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subject
+from tallynet.protocol.roles.gateway.transcoding import EncodedVote, transcode_vote
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.vector import Vector
 from tallynet.voter_protocol.certificates import Signed
+from tallynet.voter_protocol.codec import PayloadCodec
+from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import Receipt, Vote
+
+# A job takes a core a few milliseconds. Later votes are refused before any of that work.
+MAX_TRANSCODING_COUNT = 256
+
+
+class Payload(NamedTuple):
+    codec: PayloadCodec
+    data: bytes
+
+
+class _Format(NamedTuple):
+    """How a height stores the votes of a cell."""
+
+    codec: VectorCodec
+    slice_count: int
+    holder_count: int
 
 
 @dataclass(slots=True)
 class _PendingVote:
     statement: Vote
     attempt: int  # the open one at its arrival
-    # The vector, compressed. Without it, the gateway only asks for the receipt of a listed voter.
-    encoded: tuple[VectorCodec, list[bytes]] | None
+    payload: Payload | None  # without it, the gateway only asks for the receipt of a listed voter
     pending_request: PendingRequest
     ask_signers: Callable[[], None]
+    vote_format: _Format | None = None  # of the last job
+    encoded: EncodedVote | None = None  # its result
 
 
 class PhoneVotes:
@@ -61,14 +83,21 @@ class PhoneVotes:
         self._view = view
         self._collector = collector
         self._pending: dict[Subject, _PendingVote] = {}
+        self._transcoding_count = 0
+
+    def check_capacity(self) -> None:
+        if self._transcoding_count >= MAX_TRANSCODING_COUNT:
+            raise RefusalError("overloaded", f"{MAX_TRANSCODING_COUNT} votes are being transcoded")
 
     def needs_vector(self, vote: Vote) -> bool:
         """Return whether the round of `vote`, which is open or decided, can still admit it."""
         is_open = vote.round_number == self._history.epoch.round_number
         return is_open and not self._view.is_listed(vote.round_number, vote.voter)
 
-    def submit_vote(self, vote: Vote, vector: Vector | None, callback: CertificateCallback) -> None:
-        """The caller has verified both. While a vote of the phone is pending, that one stands."""
+    def submit_vote(
+        self, vote: Vote, payload: Payload | None, callback: CertificateCallback
+    ) -> None:
+        """The caller has verified `vote`. While a vote of the phone is pending, that one stands."""
 
         def handle_outcome(outcome: Signed | RefusalError) -> None:
             self._pending.pop(subject, None)
@@ -76,17 +105,13 @@ class PhoneVotes:
 
         subject = Subject(Receipt, vote.round_number, vote.voter)
         if subject not in self._pending:
-            encoded, cell = None, self._history.epoch.layout.get_cell(vote.voter)
-            codec = None if vector is None else self._labels.fetch_codec(self._history.epoch)
-            if vector is not None and cell is not None and codec is not None:
-                encoded = (codec, codec.encode_slices(vector, cell.slice_count))
             request = partial(SignatureRequest, receipts=((vote.round_number, vote.voter),))
             pending_request, sender = (
                 PendingRequest(self._detector),
                 self._collector.create_sender(subject, request),
             )
             self._pending[subject] = _PendingVote(
-                vote, self._history.epoch.attempt, encoded, pending_request, sender
+                vote, self._history.epoch.attempt, payload, pending_request, sender
             )
         self._collector.collect_certificate(
             subject, partial(self._send_requests, subject), handle_outcome
@@ -99,17 +124,43 @@ class PhoneVotes:
     def handle_upload_request(self, sender: int, request: PhoneUploadRequest) -> None:
         epoch, voter = self._history.epoch, request.voter
         pending = self._pending.get(Subject(Receipt, epoch.round_number, voter))
-        if request.height != epoch.height or pending is None or pending.encoded is None:
+        if request.height != epoch.height or pending is None:
             return
-        cell, codec = epoch.layout.get_cell(voter), self._labels.fetch_codec(epoch)
-        if cell is None or codec is None:
+        if (cell := epoch.layout.get_cell(voter)) and (encoded := self._encode_vote(pending, cell)):
+            fragments = encoded.fragments if request.delegate == self._index else None
+            vote_id = pending.statement.vote_id
+            upload = PhoneUpload(epoch.height, voter, vote_id, encoded.slices, fragments)
+            self._outbox.send_message(request.delegate, upload)
+
+    def _encode_vote(self, pending: _PendingVote, cell: Cell) -> EncodedVote | None:
+        """Return None while a job transcodes it. A new height can need another format."""
+        codec, payload = self._labels.fetch_codec(self._history.epoch), pending.payload
+        if codec is None or payload is None:
+            return None
+        vote_format = _Format(codec, cell.slice_count, len(cell.holders))
+        if vote_format != pending.vote_format:
+            pending.vote_format, pending.encoded = vote_format, None
+            arguments = (payload.data, pending.statement.vote_digest, *vote_format[1:])
+            job = Job(transcode_vote, (payload.codec, codec), arguments)
+            self._outbox.submit_job(job, partial(self._handle_job_result, pending, vote_format))
+            self._transcoding_count += 1
+        return pending.encoded
+
+    def _handle_job_result(
+        self, pending: _PendingVote, vote_format: _Format, result: EncodedVote | FormatError | None
+    ) -> None:
+        self._transcoding_count -= 1
+        subject = Subject(Receipt, pending.statement.round_number, pending.statement.voter)
+        if self._pending.get(subject) is not pending or pending.vote_format != vote_format:
             return
-        old_codec, slices = pending.encoded
-        if old_codec is not codec or len(slices) != cell.slice_count:  # the height has changed
-            slices = codec.encode_slices(old_codec.decode_slices(slices), cell.slice_count)
-            pending.encoded = (codec, slices)
-        upload = PhoneUpload(epoch.height, voter, pending.statement.vote_id, slices)
-        self._outbox.send_message(request.delegate, upload)
+        if isinstance(result, EncodedVote):
+            pending.encoded = result
+            self._send_requests(subject)
+        elif result is None:
+            error = RefusalError("unavailable", "the worker process that had this vote has failed")
+            self._collector.finish_collection(subject, error)
+        else:
+            self._collector.finish_collection(subject, RefusalError("invalid_request", str(result)))
 
     def _send_requests(self, subject: Subject) -> None:
         pending, epoch = self._pending[subject], self._history.epoch
@@ -126,8 +177,9 @@ class PhoneVotes:
         elif pending.attempt != epoch.attempt:  # a stopped phone's could displace a recoverable one
             message = f"attempt {pending.attempt} was aborted; send the vote again"
             self._collector.finish_collection(subject, RefusalError("unavailable", message))
-        elif pending.encoded is not None and (cell := epoch.layout.get_cell(voter)) is not None:
-            self._announce_vote(pending, cell)
+        elif pending.payload is not None and (cell := epoch.layout.get_cell(voter)) is not None:
+            if self._encode_vote(pending, cell) is not None:
+                self._announce_vote(pending, cell)
         else:
             message = f"a decision has just unlisted or removed voter {voter}"
             self._collector.finish_collection(subject, RefusalError("unavailable", message))

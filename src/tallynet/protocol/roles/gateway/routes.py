@@ -20,14 +20,13 @@ from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subj
 from tallynet.protocol.roles.gateway.evidence import Evidence
 from tallynet.protocol.roles.gateway.label_pacer import LabelPacer
 from tallynet.protocol.roles.gateway.parameters import Parameters, parse_parameters
-from tallynet.protocol.roles.gateway.phone_votes import PhoneVotes
+from tallynet.protocol.roles.gateway.phone_votes import Payload, PhoneVotes
 from tallynet.protocol.roles.gateway.presence import PhonePresence
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.protocol.roles.gateway.results import Results
 from tallynet.protocol.roles.gateway.uploads import PartialUploads
 from tallynet.protocol.roles.gateway.vector_search import VectorSearches
 from tallynet.protocol.services.membership.agent import MembershipAgent
-from tallynet.tally.vector import Vector, compute_vector_digest
 from tallynet.voter_protocol.bodies import (
     MAX_LIST_COUNT,
     Body,
@@ -38,7 +37,7 @@ from tallynet.voter_protocol.bodies import (
     require_section,
 )
 from tallynet.voter_protocol.certificates import Signed, VerificationError
-from tallynet.voter_protocol.codec import compute_max_payload_size
+from tallynet.voter_protocol.codec import PayloadCodec, compute_max_payload_size
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import (
     NO_DIGEST,
@@ -244,6 +243,7 @@ class Routes:
         signed = require_section(request.body.signed, "signed")
         transfer = require_section(request.body.transfer, "transfer")
         part = require_section(request.body.payload, "payload")
+        self._votes.check_capacity()
         self._collector.check_capacity()
         self._check_availability()
         vote, status = self._verify_request(signed, Vote), self._view.get_status()
@@ -253,26 +253,23 @@ class Routes:
             raise RefusalError("round_not_open", message)
         if vote.task != status.task:
             raise RefusalError("wrong_task", f"the vote is for {vote.task}; expected {status.task}")
-        vector = None
+        payload = None
         if self._votes.needs_vector(vote):
             if transfer.size > (limit := compute_max_payload_size(vote.task)):
                 raise RefusalError("too_large", f"size is {transfer.size}; the limit is {limit}")
-            payload = self._uploads.add_part(vote.voter, transfer, part, self._clock.now)
-            if isinstance(payload, Transfer):
-                self._send_body(request, 202, transfer=payload)
+            data = self._uploads.add_part(vote.voter, transfer, part, self._clock.now)
+            if isinstance(data, Transfer):
+                self._send_body(request, 202, transfer=data)
                 return
-            vector = self._decode_vote(vote, transfer.base_round, payload)
-        self._votes.submit_vote(vote, vector, partial(self._send_certificate, request))
+            payload = Payload(self._get_codec(vote, transfer.base_round), data)
+        self._votes.submit_vote(vote, payload, partial(self._send_certificate, request))
 
-    def _decode_vote(self, vote: Vote, base_round: int, payload: bytes) -> Vector:
+    def _get_codec(self, vote: Vote, base_round: int) -> PayloadCodec:
         if base_round not in (0, vote.round_number - 1):
             raise FormatError(f"base_round is {base_round}; expected 0 or {vote.round_number - 1}")
         if (codec := self._results.find_codec(vote.round_number, base_round)) is None:
             raise RefusalError("unknown_base", f"the labels of round {base_round} are lost")
-        vector = codec.decode_payload(payload).vector
-        if compute_vector_digest(vector) != vote.vote_digest:
-            raise FormatError("the vector of the payload does not have the vote_digest")
-        return vector
+        return codec
 
     def _handle_presence(self, request: _Request) -> None:
         def send_status() -> None:

@@ -153,9 +153,10 @@ class Disperser:
         slices: list[bytes],
         vector: Vector | None = None,
         share: Share | None = None,
+        fragments: list[bytes] | None = None,
     ) -> None:
         self._record_voting()
-        fragments = build_fragments(self._codec, self._cell, vote_id, slices, vector)
+        fragments = fragments or build_fragments(self._codec, self._cell, vote_id, slices, vector)
         if voter != self._index:  # its own vote is on its disk, and has not been checked
             self._on_vote(voter, vote_id, fragments)
         dispersal = self._dispersals[voter] = Dispersal(
@@ -221,10 +222,12 @@ class Disperser:
             raise RemoteProtocolError(f"the vote of phone {voter} does not fit cell {cell.index}")
         if (previous := self._dispersals.get(voter)) is not None and previous.vote_id == vote_id:
             return  # the leader asks for any fragment that is missing
-        if gateway != self._index and decode_vote(self._codec, upload.slices, vote_id) is None:
+        if gateway == self._index:
+            self.disperse_vote(voter, vote_id, upload.slices, fragments=upload.fragments)
+        elif decode_vote(self._codec, upload.slices, vote_id) is None:
             self._outbox.count_mark(Mark.UPLOAD_REFUSED)
-            return
-        self.disperse_vote(voter, vote_id, upload.slices)
+        else:
+            self.disperse_vote(voter, vote_id, upload.slices)
 
     def _decode_upload(self, sender: int, upload: Upload) -> Vector | None:
         """An admitted vote that no holder can count would cost the attempt."""

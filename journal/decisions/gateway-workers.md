@@ -1,0 +1,1 @@
+# A gateway's worker processes

@@ -1,0 +1,158 @@
+"""The peer's side of a gateway: it admits connections and requests, and passes them on.
+
+All connections of an address meet here, so its limits hold however many workers serve them. Those
+for connections apply before the TLS handshake.
+"""
+
+import asyncio
+import ipaddress
+import itertools
+import socket
+import time
+from collections import Counter, deque
+from collections.abc import Callable, Mapping
+from functools import cached_property, partial
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
+from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
+from tallynet.protocol.roles.gateway.routes import ROUTES
+from tallynet.runtime.gateway.channel import Channel, PhoneAnswer, PhoneRequest
+from tallynet.runtime.gateway.worker_pool import WorkerPool
+from tallynet.runtime.hosts import parse_address
+
+if TYPE_CHECKING:
+    from prometheus_client import Histogram
+
+MAX_CONNECTION_COUNT = 4_096
+MAX_QUEUED_COUNT = 256  # of the requests that wait for the peer
+ADDRESS_BURST_SECONDS = 10
+ACCEPT_RETRY_SECONDS = 0.1
+# Of connections, and of requests. The peer's pings and its log wait for each iteration of its loop.
+ITEMS_PER_ITERATION = 16
+
+SubmitRequest = Callable[[str, Mapping[str, str], bytes, Callable[[Answer], None]], None]
+
+
+def get_address_group(host: str) -> str:
+    """Return what one client controls: an IPv4 address, or an IPv6 network of 64 bits."""
+    address = parse_address(host)
+    if isinstance(address, ipaddress.IPv6Address):
+        return str(ipaddress.IPv6Network((address.packed, 64), strict=False))
+    return str(address)
+
+
+class Admission:
+    """Create it in the peer's event loop."""
+
+    def __init__(
+        self,
+        peer_directory: Path,
+        submit_request: SubmitRequest,
+        request_rate: int,
+        get_max_body_bytes: Callable[[], int],
+    ) -> None:
+        """An address may connect at twice its `request_rate` a second, so it first gets 429."""
+        self.pool = WorkerPool(peer_directory, self)
+        self._loop = asyncio.get_running_loop()
+        self._submit_request = submit_request
+        self._get_max_body_bytes = get_max_body_bytes
+        burst = ADDRESS_BURST_SECONDS * request_rate
+        self._request_limiter = RateLimiter("requests of an address", request_rate, burst)
+        self._connection_limiter = RateLimiter("connections", 2 * request_rate, 2 * burst)
+        self._max_address_count = burst
+        self._address_counts: Counter[str] = Counter()
+        self._connection_ids = itertools.count()
+        self._groups: dict[int, str] = {}  # by connection id
+        self._queue: deque[tuple[PhoneRequest, Callable[[Answer], None]]] = deque()
+        self._listeners: set[socket.socket] = set()
+
+    @cached_property
+    def durations(self) -> "Histogram":
+        from prometheus_client import Histogram
+
+        return Histogram(
+            "tallynet_gateway_request_seconds",
+            "Requests of phones, from their headers to their answers.",
+            ("route", "status"),
+            registry=None,
+            buckets=(0.01, 0.1, 0.5, 1, 2, 3, 5, 10, 30),
+        )
+
+    def add_listener(self, listener: socket.socket) -> None:
+        """`listener` does not block. The caller closes it, after `close`."""
+        self._listeners.add(listener)
+        self._resume_listener(listener)
+
+    def close(self) -> None:
+        while self._listeners:
+            self._loop.remove_reader(self._listeners.pop().fileno())
+        self._queue.clear()
+        self.pool.close()
+
+    def accept_connection(self, connection: socket.socket) -> None:
+        with connection:
+            try:
+                group = get_address_group(connection.getpeername()[0])
+                is_full = len(self._groups) >= MAX_CONNECTION_COUNT
+                if is_full or self._address_counts[group] >= self._max_address_count:
+                    return
+                self._connection_limiter.take_token(group, time.monotonic())
+            except (OSError, RefusalError):  # the first if it has been reset
+                return
+            connection_id = next(self._connection_ids)
+            if self.pool.pass_connection(connection, connection_id, self._get_max_body_bytes()):
+                self._groups[connection_id] = group
+                self._address_counts[group] += 1
+
+    def handle_closure(self, connection_id: int) -> None:
+        self._address_counts[group := self._groups.pop(connection_id)] -= 1
+        if not self._address_counts[group]:
+            del self._address_counts[group]
+
+    def handle_request(self, channel: Channel, request: PhoneRequest) -> None:
+        send_answer = partial(self._send_answer, channel, request._replace(body=b""))
+        try:
+            if (group := self._groups.get(request.connection_id)) is None:
+                raise RefusalError("timeout", "the connection has been closed")
+            self._request_limiter.take_token(group, time.monotonic())
+            if len(self._queue) >= MAX_QUEUED_COUNT:
+                raise RefusalError("overloaded", f"{MAX_QUEUED_COUNT} requests are queued")
+        except RefusalError as error:
+            send_answer(error.answer)
+            return
+        if not self._queue:
+            self._loop.call_soon(self._submit_requests)
+        self._queue.append((request, send_answer))
+
+    def record_duration(self, route: str, status_code: int, seconds: float) -> None:
+        self.durations.labels(route if route in ROUTES else "other", status_code).observe(seconds)
+
+    def _submit_requests(self) -> None:
+        for _ in range(min(len(self._queue), ITEMS_PER_ITERATION)):
+            request, send_answer = self._queue.popleft()
+            self._submit_request(request.route, request.query, request.body, send_answer)
+        if self._queue:
+            self._loop.call_soon(self._submit_requests)
+
+    def _send_answer(self, channel: Channel, request: PhoneRequest, answer: Answer) -> None:
+        channel.send_message(PhoneAnswer(request.request_id, answer))
+        seconds = time.monotonic() - request.start_time
+        self.record_duration(request.route, answer.status_code, seconds)
+
+    def _resume_listener(self, listener: socket.socket) -> None:
+        if listener in self._listeners:
+            self._loop.add_reader(listener.fileno(), self._accept_connections, listener)
+
+    def _accept_connections(self, listener: socket.socket) -> None:
+        for _ in range(ITEMS_PER_ITERATION):
+            try:
+                connection, _ = listener.accept()
+            except BlockingIOError:
+                return
+            except OSError:  # such as too many open files
+                self._loop.remove_reader(listener.fileno())
+                self._loop.call_later(ACCEPT_RETRY_SECONDS, self._resume_listener, listener)
+                return
+            self.accept_connection(connection)

@@ -1,0 +1,136 @@
+"""The messages between a peer and one of its worker processes, and the socket that carries them.
+
+Both ends are one program under one user, so the messages are pickled.
+"""
+
+import asyncio
+import math
+import pickle
+import socket
+import struct
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple
+
+from tallynet.protocol.roles.gateway.answers import Answer
+
+# It accompanies the descriptor of each connection: the connection's id, and its limit for a body.
+CONNECTION_HEADER = struct.Struct("=QQ")
+READ_BYTES = 2**17
+_FRAME_HEADER = struct.Struct("=Q")  # the size of a pickled list of messages
+
+
+class PhoneRequest(NamedTuple):
+    request_id: int
+    connection_id: int
+    start_time: float  # `time.monotonic`, which all processes of a machine share
+    route: str
+    query: Mapping[str, str]
+    body: bytes
+
+
+class PhoneAnswer(NamedTuple):
+    request_id: int
+    answer: Answer
+
+
+class JobRequest(NamedTuple):
+    job_id: int
+    function: Callable[..., object]
+    shared_ids: tuple[int, ...]
+    arguments: tuple[object, ...]
+    added_objects: dict[int, object]  # by shared id; the worker keeps them
+    dropped_ids: list[int]
+
+
+class JobResult(NamedTuple):
+    job_id: int
+    value: object
+
+
+class WorkerReport(NamedTuple):
+    """A worker sends one when it has started, and soon after each connection or job."""
+
+    cpu_seconds: float
+    closed_ids: list[int]
+    refusals: list[tuple[str, int, float]]  # the route, status and duration of each own answer
+    errors: list[str]
+
+
+class Channel:
+    """It sends the messages of one iteration of the event loop as one frame."""
+
+    def __init__(
+        self,
+        connection: socket.socket,
+        on_message: Callable[[Any], None],
+        on_close: Callable[[], None],
+    ) -> None:
+        """`on_close` is called once, if the other process has ended."""
+        self._socket, self._on_message, self._on_close = connection, on_message, on_close
+        self._loop = asyncio.get_running_loop()
+        self._messages: list[object] = []
+        self._input, self._output = bytearray(), bytearray()
+        self._is_blocked = self._is_closed = False
+        connection.setblocking(False)
+        self._loop.add_reader(connection.fileno(), self._read_frames)
+
+    @property
+    def unsent_bytes(self) -> int:
+        return len(self._output)
+
+    def send_message(self, message: object) -> None:
+        if not self._messages:
+            self._loop.call_soon(self._send_frame)
+        self._messages.append(message)
+
+    def close(self) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            self._loop.remove_reader(self._socket.fileno())
+            self._loop.remove_writer(self._socket.fileno())
+            self._socket.close()
+
+    def _send_frame(self) -> None:
+        frame, self._messages = pickle.dumps(self._messages, pickle.HIGHEST_PROTOCOL), []
+        if not self._is_closed:
+            self._output += _FRAME_HEADER.pack(len(frame))
+            self._output += frame
+            if not self._is_blocked:
+                self._write_output()
+
+    def _write_output(self) -> None:
+        try:
+            del self._output[: self._socket.send(self._output)]
+        except BlockingIOError:
+            pass
+        except OSError:  # the next read reports the end
+            self._output.clear()
+        if self._is_blocked != bool(self._output):
+            self._is_blocked = bool(self._output)
+            if self._is_blocked:
+                self._loop.add_writer(self._socket.fileno(), self._write_output)
+            else:
+                self._loop.remove_writer(self._socket.fileno())
+
+    def _read_frames(self) -> None:
+        try:
+            data = self._socket.recv(READ_BYTES)
+        except BlockingIOError:
+            return
+        except OSError:
+            data = b""
+        if not data:
+            self.close()
+            self._on_close()
+            return
+        self._input += data
+        while len(self._input) >= (stop := self._find_frame_end()) and not self._is_closed:
+            messages = pickle.loads(self._input[_FRAME_HEADER.size : int(stop)])
+            del self._input[: int(stop)]
+            for message in messages:
+                self._on_message(message)
+
+    def _find_frame_end(self) -> float:
+        if len(self._input) < _FRAME_HEADER.size:
+            return math.inf
+        return int(_FRAME_HEADER.size + _FRAME_HEADER.unpack_from(self._input)[0])

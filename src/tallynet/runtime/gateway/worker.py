@@ -1,0 +1,142 @@
+"""A worker process: it terminates TLS and HTTP for its peer, and runs the peer's jobs.
+
+It has no state that anybody relies on, and ends when its channel does, however the peer has ended.
+"""
+
+import asyncio
+import itertools
+import socket
+import time
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
+from tallynet.runtime.gateway.channel import (
+    CONNECTION_HEADER,
+    Channel,
+    JobRequest,
+    JobResult,
+    PhoneAnswer,
+    PhoneRequest,
+    WorkerReport,
+)
+from tallynet.runtime.gateway.frontend import Frontend
+from tallynet.runtime.gateway.tls import load_tls_context
+
+REPORT_DELAY_SECONDS = 0.2
+MAX_UNSENT_BYTES = 32 * 2**20  # of the requests that a stalled peer has not read
+CONNECTIONS_PER_ITERATION = 16  # so that a burst of handshakes does not delay answers and jobs
+
+
+class Worker:
+    """Create it in the event loop in which it runs."""
+
+    def __init__(
+        self, peer_directory: Path, channel_socket: socket.socket, descriptors: socket.socket
+    ) -> None:
+        """The peer passes each accepted connection through `descriptors`."""
+        self._loop = asyncio.get_running_loop()
+        self._frontend = Frontend(
+            self._submit_request, self._report_refusal, load_tls_context(peer_directory)
+        )
+        self._is_peer_closed = asyncio.Event()
+        self._channel = Channel(channel_socket, self._handle_message, self._is_peer_closed.set)
+        self._descriptors = descriptors
+        self._request_ids = itertools.count()
+        self._answers: dict[int, asyncio.Future[Answer]] = {}  # by request id
+        self._shared_objects: dict[int, object] = {}
+        self._report: WorkerReport | None = None  # it is yet to be sent
+
+    async def serve_peer(self) -> None:
+        self._descriptors.setblocking(False)
+        self._loop.add_reader(self._descriptors.fileno(), self._receive_connections)
+        self._channel.send_message(WorkerReport(time.process_time(), [], [], []))
+        try:
+            await self._is_peer_closed.wait()
+        finally:
+            self._loop.remove_reader(self._descriptors.fileno())
+            self._descriptors.close()
+            self._channel.close()
+            await self._frontend.server.close_connections()
+
+    def report_loop_exception(self, _: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        """It has ended one connection."""
+        self._schedule_report().errors.append(repr(context.get("exception") or context["message"]))
+
+    def _receive_connections(self) -> None:
+        for _ in range(CONNECTIONS_PER_ITERATION):
+            try:
+                header, descriptors, *_ = socket.recv_fds(
+                    self._descriptors, CONNECTION_HEADER.size, 1
+                )
+            except BlockingIOError:
+                return
+            if not header:
+                self._is_peer_closed.set()
+                return
+            self._accept_connection(descriptors, *CONNECTION_HEADER.unpack(header))
+
+    def _accept_connection(
+        self, descriptors: list[int], connection_id: int, max_body_bytes: int
+    ) -> None:
+        """`descriptors` is empty if this process has too many open files."""
+
+        def report_closure(_: object = None) -> None:
+            self._schedule_report().closed_ids.append(connection_id)
+
+        self._schedule_report()
+        if descriptors:
+            connection, server = socket.socket(fileno=descriptors[0]), self._frontend.server
+            task = server.accept_connection(connection, connection_id, max_body_bytes)
+            task.add_done_callback(report_closure)
+        else:
+            report_closure()
+
+    async def _submit_request(
+        self,
+        connection_id: int,
+        start_time: float,
+        route: str,
+        query: Mapping[str, str],
+        body: bytes,
+    ) -> Answer:
+        if self._channel.unsent_bytes > MAX_UNSENT_BYTES:
+            raise RefusalError("overloaded", "this server does not keep up with its requests")
+        request_id = next(self._request_ids)
+        self._answers[request_id] = self._loop.create_future()
+        request = PhoneRequest(request_id, connection_id, start_time, route, query, body)
+        self._channel.send_message(request)
+        return await self._answers[request_id]
+
+    def _handle_message(self, message: PhoneAnswer | JobRequest) -> None:
+        if isinstance(message, JobRequest):
+            self._run_job(message)
+        elif not (future := self._answers.pop(message.request_id)).done():
+            future.set_result(message.answer)
+
+    def _run_job(self, job: JobRequest) -> None:
+        self._shared_objects |= job.added_objects
+        shared, value = [self._shared_objects[shared_id] for shared_id in job.shared_ids], None
+        for shared_id in job.dropped_ids:
+            del self._shared_objects[shared_id]
+        try:
+            value = job.function(*shared, *job.arguments)
+        except Exception as error:
+            self._schedule_report().errors.append(repr(error))
+        self._channel.send_message(JobResult(job.job_id, value))
+        self._schedule_report()
+
+    def _report_refusal(self, route: str, status_code: int, seconds: float) -> None:
+        self._schedule_report().refusals.append((route, status_code, seconds))
+
+    def _schedule_report(self) -> WorkerReport:
+        if self._report is None:
+            self._report = WorkerReport(0.0, [], [], [])
+            self._loop.call_later(REPORT_DELAY_SECONDS, self._send_report)
+        return self._report
+
+    def _send_report(self) -> None:
+        assert self._report is not None
+        self._channel.send_message(self._report._replace(cpu_seconds=time.process_time()))
+        self._report = None
