@@ -4,19 +4,19 @@ A gateway names only the *subject* that it needs. Each signer builds the stateme
 """
 
 import contextlib
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from msgspec.structs import replace
-
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.gateway import SignatureReply, SignatureRequest
 from tallynet.protocol.roles.gateway.answers import CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
+from tallynet.protocol.roles.gateway.request_batcher import BATCH_INTERVAL_SECONDS, RequestBatcher
 from tallynet.protocol.roles.gateway.tunnel import RETRY_DELAY_SECONDS, Tunnel
 from tallynet.voter_protocol.bodies import Admission
 from tallynet.voter_protocol.certificates import Signature, Signed
@@ -47,7 +47,7 @@ class Subject(NamedTuple):
 
 @dataclass(slots=True)
 class _Collection:
-    send_requests: Callable[[], None]  # called on every check; it limits its own repetitions
+    send_requests: Callable[[], None]  # called on every scan; it limits its own repetitions
     deadline: float
     callbacks: list[CertificateCallback] = field(default_factory=list)
     signatures: dict[int, tuple[bytes, bytes]] = field(default_factory=dict)  # by signer
@@ -64,7 +64,7 @@ class CertificateCollector:
         tunnel: Tunnel,
     ) -> None:
         self._clock = environment.clock
-        self._outbox = environment.outbox
+        self.batcher = RequestBatcher(environment, detector, history, tunnel)
         self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._detector = detector
@@ -73,6 +73,9 @@ class CertificateCollector:
         self._tunnel = tunnel
         self._collections: dict[Subject, _Collection] = {}
         self._waiting_count = 0  # of callbacks
+        self._scan_time = -math.inf  # the earliest for the next scan, unless `_context` changes
+        self._context = (0, NO_PEERS)  # the height and the suspected peers, as of the last scan
+        self._needs_tunnel = False  # as of the last scan
 
     def check_capacity(self) -> None:
         if self._waiting_count >= MAX_WAITING_COUNT:
@@ -89,28 +92,25 @@ class CertificateCollector:
         self._clock.schedule_tick()
         collection.send_requests()
 
-    def create_sender(
-        self, subject: Subject, build_request: Callable[[int], SignatureRequest]
-    ) -> Callable[[], None]:
-        """Return a `send_requests` that asks all signers. `build_request` takes the height."""
-        request, delay = PendingRequest(self._detector), self._timing.tick_interval_seconds
-        tunnel_time = self._clock.now
-
-        def build_message() -> SignatureRequest:
-            collection = self._collections.get(subject)
-            vote_ids = () if collection is None else collection.vote_ids
-            return replace(build_request(self._history.height), vote_ids=vote_ids)
+    def create_sender(self, subject: Subject, **items: Any) -> Callable[[], None]:
+        """Return a `send_requests` that asks all signers for `items` of a `SignatureRequest`."""
+        timing, context, send_time, delay = self._timing, None, 0.0, 0.0
 
         def send_requests() -> None:
-            nonlocal tunnel_time
-            if self._clock.now >= tunnel_time:
-                tunnel_time = self._clock.now + RETRY_DELAY_SECONDS
-                for signer in self._tunnel.find_destinations():
-                    self._tunnel.send_message(signer, build_message())
-            if signers := request.select_recipients(self._history.keyring.listed_servers, delay):
-                message = build_message()
-                for signer in signers:
-                    self._outbox.send_message(signer, message)
+            nonlocal context, send_time, delay
+            if context == self._context:
+                signers = self._history.keyring.listed_servers
+                timeout = delay + self._detector.delays.find_max_delay(signers)
+                if self._clock.now < send_time + (
+                    RETRY_DELAY_SECONDS if self._needs_tunnel else timeout
+                ):
+                    return
+                delay = min(2 * delay, timing.max_retry_delay_seconds)
+            else:
+                context, delay = self._context, timing.tick_interval_seconds
+            send_time = self._clock.now + BATCH_INTERVAL_SECONDS
+            vote_ids = self._collections[subject].vote_ids
+            self.batcher.ask_signers(SignatureRequest(0, vote_ids=vote_ids, **items))
 
         return send_requests
 
@@ -130,8 +130,16 @@ class CertificateCollector:
                 self._add_signature(sender, decoded, statement, signature)
 
     def check_timeouts(self) -> None:
+        """A busy peer checks far more often than any request is repeated."""
+        previous, self._context = self._context, (self._history.height, self._detector.suspected)
+        if not self._collections:
+            return
+        self._clock.schedule_tick()
+        self._needs_tunnel = bool(self._tunnel.find_destinations())  # it also watches the signers
+        if self._clock.now < self._scan_time and previous == self._context:
+            return
+        self._scan_time = self._clock.now + self._timing.tick_interval_seconds / 2
         for subject, collection in list(self._collections.items()):
-            self._clock.schedule_tick()
             if self._clock.now < collection.deadline:
                 collection.send_requests()
                 continue

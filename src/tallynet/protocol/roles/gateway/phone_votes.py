@@ -105,13 +105,11 @@ class PhoneVotes:
 
         subject = Subject(Receipt, vote.round_number, vote.voter)
         if subject not in self._pending:
-            request = partial(SignatureRequest, receipts=((vote.round_number, vote.voter),))
-            pending_request, sender = (
-                PendingRequest(self._detector),
-                self._collector.create_sender(subject, request),
+            sender = self._collector.create_sender(
+                subject, receipts=((vote.round_number, vote.voter),)
             )
             self._pending[subject] = _PendingVote(
-                vote, self._history.epoch.attempt, payload, pending_request, sender
+                vote, self._history.epoch.attempt, payload, PendingRequest(self._detector), sender
             )
         self._collector.collect_certificate(
             subject, partial(self._send_requests, subject), handle_outcome
@@ -169,9 +167,7 @@ class PhoneVotes:
         if is_indexed and self._view.is_listed(round_number, voter):
             pending.ask_signers()
         elif round_number < epoch.round_number:
-            request = SignatureRequest(epoch.height, late_voters=(voter,))
-            for signer in self._history.keyring.listed_servers:
-                self._outbox.send_message(signer, request)
+            self._collector.batcher.ask_signers(SignatureRequest(0, late_voters=(voter,)))
             message = f"round {round_number} is decided, and has no receipt for voter {voter}"
             self._collector.finish_collection(subject, RefusalError("round_closed", message))
         elif pending.attempt != epoch.attempt:  # a stopped phone's could displace a recoverable one
@@ -199,4 +195,4 @@ class PhoneVotes:
             return
         if pending.pending_request.is_due(leader, (epoch.height, delegate)):
             request = PhoneAdmitRequest(epoch.height, vote.voter, vote.vote_id, delegate)
-            self._outbox.send_message(leader, request)
+            self._collector.batcher.send_message(leader, request)

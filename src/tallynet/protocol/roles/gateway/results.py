@@ -2,13 +2,12 @@
 
 from collections import OrderedDict
 from collections.abc import Callable
-from functools import lru_cache, partial
+from functools import lru_cache
 
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.messages.gateway import SignatureRequest
 from tallynet.protocol.roles.gateway.answers import CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_view import CACHED_ROUND_COUNT, ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subject
@@ -93,11 +92,9 @@ class Results:
                     self._disk.request_sync()
             callback(outcome)
 
-        request = partial(SignatureRequest, results=((round_number, is_final),))
         subject = _build_subject(round_number, is_final)
-        self._collector.collect_certificate(
-            subject, self._collector.create_sender(subject, request), handle_outcome
-        )
+        sender = self._collector.create_sender(subject, results=((round_number, is_final),))
+        self._collector.collect_certificate(subject, sender, handle_outcome)
 
     def _cache_certificate(self, certificate: Signed, result: Result) -> bool:
         """Return False if a later list or a recovery has outdated it."""

@@ -12,7 +12,6 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.genesis import Member
-from tallynet.protocol.messages.gateway import SignatureRequest
 from tallynet.protocol.roles.gateway.answers import Answer, CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
 from tallynet.protocol.roles.gateway.chain_view import ChainView
@@ -233,9 +232,7 @@ class Routes:
         subject = Subject(Participation, round_number, voter)
         self._collector.collect_certificate(
             subject,
-            self._collector.create_sender(
-                subject, partial(SignatureRequest, confirmations=(encoded,))
-            ),
+            self._collector.create_sender(subject, confirmations=(encoded,)),
             partial(self._send_certificate, request),
         )
 
@@ -311,9 +308,7 @@ class Routes:
         subject = Subject(Freshness, self._view.get_status().last_final_round + 1, presence.voter)
         poll_number = self._polls.next_number
         entry = (subject.round_number, presence.voter, presence.nonce)
-        ask_signers = self._collector.create_sender(
-            subject, partial(SignatureRequest, freshness=(entry,))
-        )
+        ask_signers = self._collector.create_sender(subject, freshness=(entry,))
         round_ended = RefusalError("unavailable", f"round {subject.round_number} has become final")
         self._collector.collect_certificate(subject, send_requests, send_outcome)
 
