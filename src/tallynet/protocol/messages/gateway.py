@@ -47,7 +47,8 @@ class SignatureRequest(Message, tag=114):
 
     results: tuple[tuple[RoundNumber, bool], ...] = ()  # with whether the result must be final
     receipts: tuple[tuple[RoundNumber, PeerIndex], ...] = ()  # of voters that a decision lists
-    confirmations: tuple[bytes, ...] = ()  # each a `Signed` of a phone
+    # The round, the voter and the decision hash. The sender has verified the phone's signature.
+    confirmations: tuple[tuple[RoundNumber, PeerIndex, bytes], ...] = ()
     late_voters: tuple[PeerIndex, ...] = ()  # they need no signature, and have not been idle
     freshness: tuple[tuple[RoundNumber, PeerIndex, Nonce], ...] = ()  # of `Freshness` statements
     # The round, the attempt, the voter and its vote id, as another server has signed them.

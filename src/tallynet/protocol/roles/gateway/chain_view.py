@@ -32,7 +32,7 @@ from tallynet.voter_protocol.statements import (
 )
 
 CACHED_ROUND_COUNT = 16
-MAX_STATEMENT_BYTES = 4_096  # a confirmation is forwarded to every signer, unknown fields included
+MAX_STATEMENT_BYTES = 4_096  # unknown fields included
 
 _Request = TypeVar("_Request", Vote, Confirmation, Presence, Read, Inquiry)
 

@@ -3,10 +3,10 @@
 A gateway names only the *subject* that it needs. Each signer builds the statement itself.
 """
 
-import contextlib
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS
@@ -29,6 +29,7 @@ from tallynet.voter_protocol.statements import (
     Freshness,
     Participation,
     Receipt,
+    Result,
     ServerStatement,
     decode_statement,
 )
@@ -124,10 +125,20 @@ class CertificateCollector:
         for round_number, attempt, voter in reply.admissions:
             admission = Admission(round_number, attempt)
             self._view.admitted_phones.add_voter(reply.height, admission, voter)
-        for statement, signature in reply.signatures if self._collections else ():
-            with contextlib.suppress(FormatError):  # a later release may have further types
-                decoded = decode_statement(statement, *_STATEMENT_TYPES)
-                self._add_signature(sender, decoded, statement, signature)
+        if not self._collections or not (server := self._view.server_list.find_server(sender)):
+            return
+        # A certificate has no surplus signature, so one invalid one would spoil it. A signer with
+        # a wrong key fails the first check. Only a result is stored, and served to other phones.
+        is_key_checked = sender == self._index
+        for statement, signature in reply.signatures:
+            decoded = _decode_statement(statement)
+            if decoded is None or (subject := _get_subject(decoded)) not in self._collections:
+                continue
+            if not is_key_checked or isinstance(decoded, Result):
+                if not verify_signature(server.public_key, signature, statement):
+                    return
+                is_key_checked = True
+            self._add_signature(subject, sender, decoded, (statement, signature))
 
     def check_timeouts(self) -> None:
         """A busy peer checks far more often than any request is repeated."""
@@ -151,19 +162,13 @@ class CertificateCollector:
             self.finish_collection(subject, RefusalError("unavailable", message))
 
     def _add_signature(
-        self, signer: int, decoded: ServerStatement, statement: bytes, signature: bytes
+        self, subject: Subject, signer: int, decoded: ServerStatement, signed: tuple[bytes, bytes]
     ) -> None:
-        subject = Subject(type(decoded), decoded.round_number, getattr(decoded, "voter", None))
-        collection, server_list = self._collections.get(subject), self._view.server_list
-        if collection is None or decoded.list_sequence != server_list.sequence:
+        """`signed` is the encoded statement and the signature."""
+        collection, server_list = self._collections[subject], self._view.server_list
+        if decoded.list_sequence != server_list.sequence:
             return
-        server = server_list.find_server(signer)
-        # A certificate has no surplus signature, so one invalid one would spoil it.
-        if server is None or not (
-            signer == self._index or verify_signature(server.public_key, signature, statement)
-        ):
-            return
-        collection.signatures[signer] = (statement, signature)
+        collection.signatures[signer] = signed
         if isinstance(decoded, Receipt | Participation) and decoded.vote_id != NO_VOTE_ID:
             number = decoded.round_number
             attempt = (
@@ -172,10 +177,24 @@ class CertificateCollector:
                 else self._history.get_ledger(number).attempt
             )
             collection.vote_ids = ((number, attempt, decoded.voter, decoded.vote_id),)
+        if len(collection.signatures) < server_list.quorum:
+            return
         signatures = tuple(
             Signature(index, value)
-            for index, (other, value) in collection.signatures.items()
-            if other == statement
+            for index, (statement, value) in collection.signatures.items()
+            if statement == signed[0]
         )
         if len(signatures) >= server_list.quorum:
-            self.finish_collection(subject, Signed(statement, signatures))
+            self.finish_collection(subject, Signed(signed[0], signatures))
+
+
+@lru_cache(MAX_WAITING_COUNT)  # each signer sends the same bytes
+def _decode_statement(statement: bytes) -> ServerStatement | None:
+    try:
+        return decode_statement(statement, *_STATEMENT_TYPES)
+    except FormatError:  # a later release may have further types
+        return None
+
+
+def _get_subject(statement: ServerStatement) -> Subject:
+    return Subject(type(statement), statement.round_number, getattr(statement, "voter", None))

@@ -226,13 +226,12 @@ class Routes:
         if confirmation.decision_hash != (expected := self._view.get_decision_hash(round_number)):
             message = f"the decision_hash of round {round_number} is {expected.hex()}"
             raise RefusalError("other_result", message)
-        # Other signatures in `signed` would only enlarge the request.
-        signature = next(item for item in signed.signatures if item.signer == voter)
-        encoded = Signed(signed.statement, (signature,)).encode_record()
         subject = Subject(Participation, round_number, voter)
         self._collector.collect_certificate(
             subject,
-            self._collector.create_sender(subject, confirmations=(encoded,)),
+            self._collector.create_sender(
+                subject, confirmations=((round_number, voter, expected),)
+            ),
             partial(self._send_certificate, request),
         )
 

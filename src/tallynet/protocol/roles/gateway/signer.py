@@ -1,6 +1,5 @@
 """A listed server signs, for any gateway, the statements that its own fsynced state implies."""
 
-import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -17,15 +16,12 @@ from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.gateway.activity import PhoneActivity
-from tallynet.protocol.roles.gateway.answers import RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.evidence import Evidence
 from tallynet.protocol.roles.gateway.tunnel import Tunnel
 from tallynet.voter_protocol.bodies import Admission
-from tallynet.voter_protocol.certificates import Signed
-from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.keys import SigningKey
-from tallynet.voter_protocol.statements import NO_VOTE_ID, Confirmation, ServerStatement
+from tallynet.voter_protocol.statements import NO_VOTE_ID, ServerStatement
 
 # A merge of confirmations costs a commit with a set of the whole fleet, and a check of the peer.
 MERGE_INTERVAL_SECONDS = 0.2
@@ -58,7 +54,7 @@ class Signer:
         self._tunnel = tunnel
         self._key = key
         self._is_ready = is_ready
-        self._confirmations: list[tuple[int, Confirmation]] = []  # unmerged, with their gateways
+        self._confirmations: list[tuple[int, int, int]] = []  # unmerged: gateway, round, voter
         self._merge_time = -math.inf  # the earliest for the next merge
 
     def explain_refusal(self) -> str:
@@ -107,10 +103,8 @@ class Signer:
         self._sign_after_sync(sender, statements, [voter for _, voter, _ in request.freshness])
         if request.late_voters:
             self._activity.record_phones(self._history.last_final_round, request.late_voters)
-        for encoded in request.confirmations:
-            # The sender can be at a height with another registry.
-            with contextlib.suppress(FormatError, RefusalError):
-                self._add_confirmation(sender, Signed.decode_record(encoded))
+        for item in request.confirmations:
+            self._add_confirmation(sender, *item)
         self.check_timeouts()
 
     def check_timeouts(self) -> None:
@@ -118,28 +112,30 @@ class Signer:
             self._merge_time = self._clock.now + MERGE_INTERVAL_SECONDS
             self._merge_confirmations()
 
-    def _add_confirmation(self, gateway: int, signed: Signed) -> None:
-        if gateway == self._index:  # it has just been verified
-            confirmation = Confirmation.decode_record(signed.statement)
-        else:
-            confirmation = self._view.verify_request(signed, Confirmation)
-        round_number = confirmation.round_number
-        if round_number <= self._history.last_final_round and (
-            confirmation.decision_hash == self._view.get_decision_hash(round_number)
+    def _add_confirmation(
+        self, gateway: int, round_number: int, voter: int, decision_hash: bytes
+    ) -> None:
+        """Any server can report confirmations without their signatures, so none is verified."""
+        registry = self._history.epoch.registry
+        if (
+            round_number <= self._history.last_final_round
+            and decision_hash == self._view.get_decision_hash(round_number)
+            and voter not in registry.acceptors
+            and voter not in registry.removed
         ):
-            self._confirmations.append((gateway, confirmation))
+            self._confirmations.append((gateway, round_number, voter))
 
     def _merge_confirmations(self) -> None:
         batch, self._confirmations = self._confirmations, []
         last_final_round = self._finality.last_final_round
-        if voters := [item.voter for _, item in batch if item.round_number > last_final_round]:
+        if voters := [voter for _, number, voter in batch if number > last_final_round]:
             self._finality.merge_state(ConfirmationState(PeerSet.from_indices(voters)))
         self._activity.record_phones(last_final_round + 1, voters)
-        late_voters = [item.voter for _, item in batch if item.round_number <= last_final_round]
+        late_voters = [voter for _, number, voter in batch if number <= last_final_round]
         self._activity.record_phones(last_final_round, late_voters)
         answers: defaultdict[int, list[ServerStatement | None]] = defaultdict(list)  # by gateway
-        for gateway, item in batch:
-            answers[gateway].append(self._view.fetch_participation(item.round_number, item.voter))
+        for gateway, number, voter in batch:
+            answers[gateway].append(self._view.fetch_participation(number, voter))
         for gateway, statements in answers.items():
             self._sign_after_sync(gateway, statements)
 
