@@ -155,7 +155,9 @@ class Disperser:
         share: Share | None = None,
         fragments: list[bytes] | None = None,
     ) -> None:
+        """With `fragments`, it is one of a gateway's batch, which the next check sends together."""
         self._record_voting()
+        is_deferred = fragments is not None
         fragments = fragments or build_fragments(self._codec, self._cell, vote_id, slices, vector)
         if voter != self._index:  # its own vote is on its disk, and has not been checked
             self._on_vote(voter, vote_id, fragments)
@@ -171,7 +173,10 @@ class Disperser:
             self._batch.append(dispersal)
             if not (self._expected_voters and is_worth_batching(slices)):
                 self._queue_batch()
-        self.check_timeouts()
+        if is_deferred:
+            self._clock.schedule_check(self._clock.now)
+        else:
+            self.check_timeouts()
 
     def handle_upload(self, sender: int, upload: Upload) -> None:
         if (previous := self._dispersals.get(sender)) is not None and self._is_queued(previous):
