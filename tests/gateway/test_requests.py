@@ -8,7 +8,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tallynet.protocol.roles.gateway import collector, uploads
+from tallynet.protocol.messages.dispersal import Receipts
+from tallynet.protocol.roles.gateway import collector, phone_votes, uploads
 from tallynet.protocol.roles.gateway.answers import STATUS_CODES, RefusalError
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.protocol.roles.gateway.routes import PHONE_REQUEST_BURST
@@ -255,3 +256,36 @@ def test_overloaded_gateway_refuses_at_once_and_recovers(monkeypatch):
     codes = [fleet.read_answer(*item).code for item in zip(fleet.phones, pending, strict=False)]
     assert codes == ["200"] * 5 + ["overloaded"] * 3
     fleet.submit_votes(fleet.phones[5:8], 1, [0])
+
+
+def test_gateway_whose_requests_are_late_refuses_further_ones(monkeypatch):
+    monkeypatch.setattr(collector, "MAX_LATE_COUNT", 3)
+    fleet = Fleet()
+    fleet.simulation.network.lost_types = {Receipts}
+    pending = [fleet.start_request(0, fleet.build_vote(phone, 1)) for phone in fleet.phones[:4]]
+    fleet.advance_time(collector.LATE_SECONDS + 0.1)
+    assert not any(pending)
+
+    phone = fleet.phones[4]
+    assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1)).code == "overloaded"
+    fleet.simulation.network.lost_types = set()
+    fleet.wait_until(lambda: all(pending))
+    assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1)).code == "200"
+
+
+def test_vote_is_refused_before_its_transcoding_if_workers_are_behind(monkeypatch):
+    monkeypatch.setattr(phone_votes, "MAX_TRANSCODING_COUNT", 0)
+    fleet = Fleet()
+    phone = fleet.phones[0]
+    assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1)).code == "overloaded"
+    assert fleet.send_request(phone, 0, phone.build_state_request(0)).code == "200"
+
+
+def test_lost_job_fails_only_its_request(monkeypatch):
+    monkeypatch.setattr(phone_votes, "MAX_TRANSCODING_COUNT", 1)  # a lost job must free its slot
+    fleet = Fleet()
+    phone = fleet.phones[0]
+    with monkeypatch.context() as patch:
+        patch.setattr(phone_votes, "transcode_vote", lambda *_: None)
+        assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1)).code == "unavailable"
+    assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1)).code == "200"

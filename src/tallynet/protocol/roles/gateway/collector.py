@@ -3,6 +3,7 @@
 A gateway names only the *subject* that it needs. Each signer builds the statement itself.
 """
 
+import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -37,6 +38,8 @@ from tallynet.voter_protocol.statements import (
 CERTIFICATE_TIMEOUT_SECONDS = 10.0
 # Later requests are refused at once, so those that wait keep their latency under overload.
 MAX_WAITING_COUNT = 1_024
+# Slow servers cannot finish that many in time, and would spend their work on requests that expire.
+MAX_LATE_COUNT, LATE_SECONDS = 128, 3.0
 _STATEMENT_TYPES = (Receipt, Participation, Freshness, DecidedResult, FinalResult)
 
 
@@ -49,7 +52,7 @@ class Subject(NamedTuple):
 @dataclass(slots=True)
 class _Collection:
     send_requests: Callable[[], None]  # called on every scan; it limits its own repetitions
-    deadline: float
+    start_time: float
     callbacks: list[CertificateCallback] = field(default_factory=list)
     signatures: dict[int, tuple[bytes, bytes]] = field(default_factory=dict)  # by signer
     vote_ids: tuple[tuple[int, int, int, bytes], ...] = ()  # for the signers that lack it
@@ -72,7 +75,7 @@ class CertificateCollector:
         self._history = history
         self._view = view
         self._tunnel = tunnel
-        self._collections: dict[Subject, _Collection] = {}
+        self._collections: dict[Subject, _Collection] = {}  # oldest first
         self._waiting_count = 0  # of callbacks
         self._scan_time = -math.inf  # the earliest for the next scan, unless `_context` changes
         self._context = (0, NO_PEERS)  # the height and the suspected peers, as of the last scan
@@ -81,13 +84,17 @@ class CertificateCollector:
     def check_capacity(self) -> None:
         if self._waiting_count >= MAX_WAITING_COUNT:
             raise RefusalError("overloaded", f"{MAX_WAITING_COUNT} requests wait for certificates")
+        late = itertools.islice(self._collections.values(), MAX_LATE_COUNT - 1, None)
+        if (last := next(late, None)) and self._clock.now > last.start_time + LATE_SECONDS:
+            message = f"{MAX_LATE_COUNT} requests have waited for over {LATE_SECONDS:g} s"
+            raise RefusalError("overloaded", message)
 
     def collect_certificate(
         self, subject: Subject, send_requests: Callable[[], None], callback: CertificateCallback
     ) -> None:
         """Call `callback` exactly once. A collection that is in progress keeps its requests."""
-        deadline = self._clock.now + CERTIFICATE_TIMEOUT_SECONDS
-        collection = self._collections.setdefault(subject, _Collection(send_requests, deadline))
+        now = self._clock.now
+        collection = self._collections.setdefault(subject, _Collection(send_requests, now))
         collection.callbacks.append(callback)
         self._waiting_count += 1
         self._clock.schedule_tick()
@@ -151,7 +158,7 @@ class CertificateCollector:
             return
         self._scan_time = self._clock.now + self._timing.tick_interval_seconds / 2
         for subject, collection in list(self._collections.items()):
-            if self._clock.now < collection.deadline:
+            if self._clock.now < collection.start_time + CERTIFICATE_TIMEOUT_SECONDS:
                 collection.send_requests()
                 continue
             message = (
