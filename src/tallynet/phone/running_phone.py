@@ -85,7 +85,7 @@ class RunningPhone:
         state, stored = self.state, self._stored_vote_state
         position = (state.server_list.sequence, self.last_decided_round + 1, self.attempt)
         is_reported = state.decided_result is None and self._watch.has_admission(*position)
-        return "admitted" if is_reported and stored == "none" else stored
+        return "admitted" if is_reported else stored
 
     @property
     def _stored_vote_state(self) -> Literal["none", "pending", "admitted"]:
