@@ -1,5 +1,6 @@
 """Rounds of phones and ordinary peers in the simulator, with faults."""
 
+from collections import Counter
 from random import Random
 
 import pytest
@@ -9,7 +10,8 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import KEYFRAME_INTERVAL
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table, WriteBatch
-from tallynet.protocol.messages.gateway import SignatureReply
+from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.gateway import SignatureReply, SignatureRequest
 from tallynet.protocol.messages.tallying import CountIncrement, TaskResult
 from tallynet.protocol.records.decision import Abort
 from tallynet.protocol.roles.gateway.vote_id_index import INDEXED_ROUND_COUNT
@@ -134,6 +136,35 @@ def test_votes_in_flight_survive_the_loss_of_the_leader_and_the_proposer(fault):
     assert len(fleet.run_round(1).counted) == len(fleet.phones)
 
 
+@pytest.mark.parametrize("zone", range(3))
+def test_lost_zone_of_nine_servers_aborts_nothing(zone):
+    """Every server holds every vote's fragments, so placement need not know the zones."""
+    fleet = Fleet(9, 30)
+    fleet.submit_votes(fleet.phones[:10], 1)
+    lost = fleet.servers[zone::3]
+    others = [server for server in fleet.servers if server not in lost]
+    fleet.simulation.cut_off_peers(lost)
+    fleet.submit_votes(fleet.phones[10:], 1, others)
+
+    final_round = fleet.wait_for_decision(1)
+    assert final_round.decision.attempt == 1
+    assert final_round.counted.keys() == {phone.index for phone in fleet.phones}
+    assert all(item.is_counted for item in fleet.confirm_result(fleet.phones, 1, others))
+
+
+def test_waiting_requests_share_frames_and_fragment_messages():
+    fleet, frames = Fleet(phone_count=40), []
+    fleet.simulation.hooks.on_send.append(
+        lambda process, peer, frame: (process.index, peer) == (0, 1) and frames.append(list(frame))
+    )
+    fleet.submit_votes(fleet.phones, 1, [0])
+    fleet.wait_for_decision(1)
+    fleet.confirm_result(fleet.phones, 1, [0])
+
+    counts = Counter(type(message) for frame in frames for message in frame)
+    assert 1 <= counts[StoreFragments] <= 8 and 1 <= counts[SignatureRequest] <= 8
+
+
 def test_cut_off_minority_certifies_nothing_and_serves_its_stored_results():
     fleet = Fleet()
     fleet.run_round(1)
@@ -219,6 +250,19 @@ def test_signatures_follow_the_fsync_of_what_they_state():
     fleet.run_round(1)
     fleet.fetch_results(fleet.phones, 1)
     assert len(checked_types) == 3
+
+
+def test_signer_with_a_wrong_key_spoils_no_certificate():
+    fleet = Fleet()
+
+    def corrupt_signatures(process, _, frame):
+        for index, message in enumerate(frame):
+            if process.index == 1 and type(message) is SignatureReply:
+                signatures = [(item, value[:-1]) for item, value in message.signatures]
+                frame[index] = replace(message, signatures=signatures)
+
+    fleet.simulation.hooks.on_send.insert(0, corrupt_signatures)
+    fleet.run_round(1, servers=[0])  # each phone verifies its certificates
 
 
 def test_contradicting_certificate_stops_signatures_until_a_list_replaces_the_round():
