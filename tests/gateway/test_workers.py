@@ -5,6 +5,7 @@ import contextlib
 import operator
 import os
 import time
+from unittest import mock
 
 import psutil
 import pytest
@@ -109,6 +110,8 @@ def test_busy_workers_grow_to_the_number_of_cores(run_with_pool, monkeypatch):
     monkeypatch.setattr(worker_pool, "count_usable_cores", lambda: 2)
     monkeypatch.setattr(worker_pool, "MAX_UTILIZATION", 0.01)
     monkeypatch.setattr(worker_pool, "CHECK_INTERVAL_SECONDS", 0.05)
+    start_process = mock.Mock(wraps=worker_pool.start_worker_process)
+    monkeypatch.setattr(worker_pool, "start_worker_process", start_process)
 
     async def run_test(run_job):
         pids, stop_time = set(), float("inf")
@@ -117,7 +120,6 @@ def test_busy_workers_grow_to_the_number_of_cores(run_with_pool, monkeypatch):
             pids.update(await asyncio.gather(run_job(os.getpid), run_job(os.getpid)))
             if len(pids) == 2:
                 stop_time = min(stop_time, time.monotonic() + 1)
-        children = psutil.Process().children()
-        assert len([c for c in children if "tallynet.runtime.gateway" in c.cmdline()]) == 2
+        assert start_process.call_count == 2
 
     run_with_pool(run_test)

@@ -6,6 +6,7 @@ fragments and the signatures, then travel in batches too. An idle gateway sends 
 
 import itertools
 import math
+from typing import Any
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
@@ -53,7 +54,7 @@ class RequestBatcher:
             self._outbox.send_message(peer, message)
         if not requests:
             return
-        items = {
+        items: dict[str, Any] = {
             name: tuple(itertools.chain.from_iterable(getattr(item, name) for item in requests))
             for name in _ITEM_FIELDS
         }

@@ -103,8 +103,8 @@ class Signer:
         self._sign_after_sync(sender, statements, [voter for _, voter, _ in request.freshness])
         if request.late_voters:
             self._activity.record_phones(self._history.last_final_round, request.late_voters)
-        for item in request.confirmations:
-            self._add_confirmation(sender, *item)
+        for confirmation in request.confirmations:
+            self._add_confirmation(sender, *confirmation)
         self.check_timeouts()
 
     def check_timeouts(self) -> None:
