@@ -143,7 +143,7 @@ class HealthTable:
         if (state := TRANSITIONS[record.state].get(event)) is None:
             return False
         was_suspected, is_suspected = peer in self.suspected, state not in (RESPONSIVE, OVERDUE)
-        record.state, peers = state, PeerSet(1 << peer)
+        record.state, peers = state, PeerSet.from_index(peer)
         self.overdue = self.overdue | peers if state is OVERDUE else self.overdue - peers
         self.suspected = self.suspected | peers if is_suspected else self.suspected - peers
         self.missing = self.missing | peers if state is MISSING else self.missing - peers

@@ -178,12 +178,12 @@ class PendingRequest:
 
     def handle_answer(self, peer: int) -> None:
         """Do not ask `peer` again in this pass."""
-        self.answered |= PeerSet(1 << peer)
+        self.answered |= PeerSet.from_index(peer)
 
     def handle_denial(self, peer: int) -> None:
         """Like `handle_answer`, and `peer` has shown that it has no more of the value."""
         self.handle_answer(peer)
-        self._deniers |= PeerSet(1 << peer)
+        self._deniers |= PeerSet.from_index(peer)
 
     def handle_value(self) -> None:
         self._is_found, self.is_waiting, self.silent_sources = True, False, None

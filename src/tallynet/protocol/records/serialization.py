@@ -8,7 +8,7 @@ from tallynet.consensus.peer_set import PeerSet
 
 T = TypeVar("T")
 
-MAX_DECODED_SET_BYTES = 48 * 2**20  # 384 sets with the highest peer index
+MAX_DECODED_SET_BYTES = 48 * 2**20  # 24 sets of all peer indices
 
 
 class RemoteProtocolError(Exception):
@@ -27,7 +27,7 @@ encode_value = msgspec.msgpack.Encoder(enc_hook=_encode_custom).encode
 
 
 class BoundedDecoder:
-    """Limits the memory of a value's peer sets, of which 7 bytes can stand for 128 KiB."""
+    """Limits the memory of a value's peer sets, of which 10 bytes can stand for 2 MiB."""
 
     def __init__(self, value_type: Any) -> None:
         self._decoder = msgspec.msgpack.Decoder(value_type, dec_hook=self._decode_set)
