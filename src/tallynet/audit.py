@@ -26,7 +26,9 @@ from tallynet.client import (
 )
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.errors import OperatorError
+from tallynet.protocol.chain.registries import Registries
 from tallynet.protocol.environment.change_verifier import describe_change, list_claims
+from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.genesis import Genesis, Settings
 from tallynet.protocol.interface import AbortedAttempt, RoundRecord
 from tallynet.protocol.records.decision import (
@@ -250,7 +252,8 @@ def _read_chain(
 ) -> Iterator[tuple[Decision, bytes, Registry, Keyring]]:
     """Yield each valid decision, its hash, the registry before it and the keyring after it."""
     previous_hash, keyring = genesis.compute_digest(), Keyring.from_genesis(genesis)
-    registry = Registry(genesis.members)
+    last_decision: dict[int, Decision] = {}  # by height; `Registries` reads no other
+    registries = Registries(genesis, Disk(EmptyStorage()), last_decision.__getitem__)
     ledger = Ledger(round_number=0, attempt=0)
     for height in range(1, last_height + 1):
         content = client.get_decision(height)
@@ -267,6 +270,7 @@ def _read_chain(
                 f"decision {height} is for (round, attempt) {position}; "
                 f"expected {expected_position}",
             )
+        registry = registries.build_registry(height)
         _check_voters(decision, registry, ledger.voters)
         _check_decision(decision, registry, keyring)
         keyring = keyring.apply_decision(decision)
@@ -275,11 +279,9 @@ def _read_chain(
         ledger = apply_decision(ledger, decision)
         if not isinstance(decision.outcome, Abort | Checkpoint):
             ledger = Ledger(decision.round_number + 1)
-        if decision.changes_registry:
-            phone_changes = filter(None, [decision.phones])
-            registry = registry.apply_changes(
-                decision.joins, decision.removals, phone_changes=phone_changes
-            )
+        last_decision.clear()
+        last_decision[height] = decision
+        registries.add_decision(decision, is_stored=True)
 
 
 def _check_voters(decision: Decision, registry: Registry, listed: PeerSet) -> None:

@@ -20,6 +20,7 @@ from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, Genesis, Removal
 from tallynet.protocol.interface import CancelledRemovals, RoundRecord
 from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import (
     Attendance,
@@ -29,6 +30,7 @@ from tallynet.runtime.api.bodies import (
     MembershipRequest,
     RecoveryRequest,
     RecoveryResult,
+    RegisteredPhones,
     RoundSettings,
 )
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
@@ -304,6 +306,14 @@ class Client:
     def prepare_recovery(self, timeout: float = 60.0) -> None:
         """Return once the peer has the decisions of every running peer that it has heard."""
         self._send_request("POST", "/v1/recovery/fetch", {"timeout": timeout}, b"")
+
+    def submit_phones(self, batch: PhoneBatch, timeout: float = 60.0) -> RegisteredPhones | None:
+        """Return None if no decision has registered the signed batch within `timeout`."""
+        body = msgspec.json.encode(batch)
+        status, content = self._send_request("POST", "/v1/phones", {"timeout": timeout}, body)
+        if status == HTTPStatus.ACCEPTED:
+            return None
+        return self._parse_response(content, msgspec.json.Decoder(RegisteredPhones).decode)
 
     def submit_recovery(self, request: RecoveryRequest, timeout: float = 60.0) -> int:
         """Return the peer's height once it is above that of the operator's order."""

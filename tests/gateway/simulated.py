@@ -11,6 +11,7 @@ from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Member, Settings
 from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.phone_changes import MAX_BATCH_PHONE_COUNT, PhoneBatch
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.server_lists import derive_simulated_key
@@ -216,6 +217,24 @@ class Fleet:
         process.add_event("order", process.peer.requests.submit_key_orders, [order])
         self.wait_until(lambda: process.peer.keyring.sequence == sequence, 2 * TIMEOUT_SECONDS)
         self.advance_time(2)
+
+    def import_phones(self, count, cohort="", server=0):
+        """Register them with the next indices. `create_phone` has the keys of only the last 300."""
+        process = self.simulation.nodes[server].process
+        start = process.peer.registry.indices.index_limit
+        for first_index in range(start, start + count, MAX_BATCH_PHONE_COUNT):
+            indices = range(first_index, min(first_index + MAX_BATCH_PHONE_COUNT, start + count))
+            keys = (
+                ABSENT_KEY
+                if index < start + count - 300
+                else derive_simulated_key(index).public_key
+                for index in indices
+            )
+            batch = self.simulation.sign_change(PhoneBatch(first_index, b"".join(keys), cohort))
+            process.add_event("phones", process.peer.requests.submit_phone_batch, batch)
+            self.wait_until(lambda index=first_index: index in process.peer.registry.members)
+        self.advance_time(3)
+        return range(start, start + count)
 
     def build_ticket(self, index):
         member = self.simulation.sign_change(build_phone_member(index))

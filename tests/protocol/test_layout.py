@@ -361,7 +361,11 @@ def build_sparse_layout():
     ]
     removals = [Removal(member.index) for member in members[::25]]
     rates = decode_uplinks({member.index: 64 for member in members[::9]})
-    registry = Registry(members[:100]).apply_changes(members[:99:-1], removals, rates)
+    registry = Registry(
+        Registry(members[:100]).table.apply_changes(
+            members[:99:-1], (r.index for r in removals), rates
+        )
+    )
     indices = list(registry.members)
     return build_layout(registry, absent=indices[10:30], absent_at_rebalance=indices[:20])
 

@@ -9,9 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import MAX_PEER_INDEX, PeerSet
-from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
+from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.protocol.placement.placement import MAX_KBPS
-from tallynet.protocol.records.registry import build_registry
+from tallynet.protocol.records.registry import Registry, build_registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.uplinks import decode_uplinks, encode_uplinks
 
@@ -58,7 +58,7 @@ def test_changes_give_the_same_members_as_on_a_dictionary(seed):
         joins = [draw_member(random, index) for index in unused[: random.randrange(3)]]
         removed = random.sample([*expected, unused[-1]], random.randrange(3))
         uplinks = {index: random.randint(1, 9_000) for index in random.sample(list(expected), 2)}
-        registry = registry.apply_changes(joins, map(Removal, removed), decode_uplinks(uplinks))
+        registry = Registry(registry.table.apply_changes(joins, removed, decode_uplinks(uplinks)))
         expected |= {
             index: replace(expected[index], uplink_kbps=uplinks[index]) for index in uplinks
         }

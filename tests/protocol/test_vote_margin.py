@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.genesis import Member, Removal, Settings
+from tallynet.protocol.genesis import Member, Settings
 from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.placement.placement import PLACEMENT_VERSION, Placement
 from tallynet.protocol.placement.vote_margin import HolderSets, VoteMargin
@@ -19,7 +19,7 @@ def build_layout(servers, absent=(), phone_count=0, is_intermittent=False, leavi
         Member(index, b"", "", 0, accepts_inbound=False, is_intermittent=is_intermittent)
         for index in range(servers.stop, servers.stop + phone_count)
     ]
-    registry = Registry(members).apply_changes((), map(Removal, range(servers.start)))
+    registry = Registry(Registry(members).table.apply_changes((), range(servers.start)))
     reachable = registry.acceptors - PeerSet.from_indices(absent)
     leaving = PeerSet.from_indices(leaving)
     placement = Placement(Settings(), registry, reachable - leaving, PLACEMENT_VERSION)

@@ -95,6 +95,10 @@ class Endpoint:
     delays: list[SlowTransfer] = field(default_factory=list)
     transport: Transport = field(init=False)
 
+    @property
+    def table(self) -> dict[int, Member]:
+        return self.members
+
     def find_member(self, index: int) -> Member | None:
         return self.members.get(index)
 

@@ -120,7 +120,8 @@ def test_only_holder_is_cut_off_from_the_other_servers(fault, is_healed):
 
 def abort_without_old_holders(is_requested):
     """Return the simulation, the offline voter, the cut of its old holders, and its new cell."""
-    simulation, servers, (voter, *phones) = start_fleet(12, 3, holders_per_cell=3)
+    simulation, servers, phones = start_fleet(12, 3, holders_per_cell=3)
+    voter = phones.pop(1)  # its next cell has no relay, so the polls reach its old holders
     old_holders = simulation.chain.epoch.layout.get_cell(voter).holders
     others = set(servers) - set(old_holders)
     admit_votes(simulation, [voter])

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE, PORT
+from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE, PORT, SECONDS
 from tallynet.cli.signing import check_output_path, decision_timeout_option
 from tallynet.client import Client
 from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority, read_tls_root
@@ -17,14 +17,16 @@ from tallynet.cluster.gateways import (
 from tallynet.cluster.manifest import PEERS_NAME, load_cluster
 from tallynet.cluster.server_lists import sign_server_list, submit_server_list
 from tallynet.cluster.signer import open_signer
-from tallynet.cluster.tickets import issue_tickets
-from tallynet.formatting import format_peers
+from tallynet.cluster.tickets import DEFAULT_BATCH_TIMEOUT_SECONDS, import_phones, issue_tickets
+from tallynet.formatting import format_count, format_peers
 from tallynet.runtime.directory import SERVER_LIST_NAME
-from tallynet.runtime.documents import read_document
+from tallynet.runtime.documents import parse_file, read_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, GatewayConfig
 from tallynet.voter_protocol.fields import INDEX
 from tallynet.voter_protocol.statements import Ticket
+
+MAX_KEY_FILE_BYTES = 2**29  # of 4,000,000 keys
 
 directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)
 peer_argument = click.argument("peer_directory", type=EXISTING_DIRECTORY)
@@ -150,3 +152,54 @@ def issue_ticket(directory: Path, public_key: str, cohort: str, output: Path) ->
     (ticket,) = issue_tickets(directory, [key], cohort)
     replace_file(output, ticket)
     click.echo(f"Wrote the ticket of voter {Ticket.decode_record(ticket).voter} to {output}.")
+
+
+@gateway.command("import")
+@directory_argument
+@peer_argument
+@click.argument("key_file", type=EXISTING_FILE)
+@click.option("--cohort", default="", help="Group of similar devices, such as a language.")
+@click.option("--output", type=OUTPUT_FILE, help="CSV file for the index of each key.")
+@click.option(
+    "--timeout",
+    type=SECONDS,
+    default=DEFAULT_BATCH_TIMEOUT_SECONDS,
+    show_default=True,
+    help="Seconds to wait for the decision of each batch.",
+)
+def import_keys(
+    directory: Path,
+    peer_directory: Path,
+    key_file: Path,
+    cohort: str,
+    output: Path | None,
+    timeout: float,
+) -> None:
+    """Register many phones at once, through the running peer of PEER_DIRECTORY.
+
+    KEY_FILE has one public key on each line, as for `gateway ticket`. DIRECTORY is the operator's,
+    or that of an enrollment key.
+    """
+    if output is not None:
+        check_output_path(directory, output)
+    keys = parse_file(key_file, _parse_keys, MAX_KEY_FILE_BYTES)
+    client = Client.from_peer_directory(peer_directory)
+    indices = import_phones(directory, client, keys, cohort, timeout)
+    if output is not None:
+        rows = (f"{key.hex()},{index}\n" for key, index in zip(keys, indices, strict=True))
+        replace_file(output, "".join(["public_key,voter\n", *rows]).encode())
+    click.echo(f"Registered {format_count(len(set(indices)), 'phone')}.")
+
+
+def _parse_keys(data: bytes) -> list[bytes]:
+    keys = []
+    for number, line in enumerate(data.decode("utf-8-sig").splitlines(), 1):
+        try:
+            key = bytes.fromhex(line)
+        except ValueError as error:
+            raise ValueError(f"line {number} is no public key in hexadecimal: {error}") from error
+        if key:
+            keys.append(key)
+    if not keys:
+        raise ValueError("it has no public key")
+    return keys

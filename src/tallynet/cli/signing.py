@@ -11,6 +11,7 @@ from tallynet.client import Client
 from tallynet.cluster.gateway_authority import AUTHORITY_CERTIFICATE_NAME, AUTHORITY_KEY_NAME
 from tallynet.cluster.ledger import LEDGER_NAME, NEXT_INDEX_NAME
 from tallynet.cluster.manifest import MANIFEST_NAME, OPERATOR_KEY_NAME
+from tallynet.cluster.phone_ledger import PHONE_LEDGER_NAME
 from tallynet.cluster.signer import ENROLLMENT_KEY_NAME, NEXT_OPERATOR_KEY_NAME
 from tallynet.errors import OperatorError
 from tallynet.runtime.api.bodies import PeerStatus
@@ -50,6 +51,7 @@ def check_output_path(directory: Path, output: Path) -> None:
         *key_names,
         *authority_names,
         LEDGER_NAME,
+        PHONE_LEDGER_NAME,
         NEXT_INDEX_NAME,
         GENESIS_NAME,
         MANIFEST_NAME,

@@ -4,11 +4,13 @@ A ledger that was restored from a backup lacks the latest certificates. Two othe
 or their indices: a second file with the next index, and the decisions of a running peer.
 """
 
+import itertools
 from dataclasses import replace
 from pathlib import Path
 
 from msgspec import Struct
 
+from tallynet.cluster.phone_ledger import PhoneLedger, PhoneRow, has_ticket_key
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
@@ -20,7 +22,7 @@ NEXT_INDEX_NAME = "next-index.json"
 
 
 class Ledger(Struct):
-    joins: list[Member] = []
+    joins: list[Member] = []  # `PhoneLedger` has the phones with tickets
     removed_indices: set[int] = set()  # their removal is signed; the network may have refused it
     next_index: int = 0  # no lower one may be issued
     # Certificates whose index the network has registered for another key. They can never join.
@@ -33,6 +35,7 @@ class Ledger(Struct):
     merged_hash: bytes = b""  # of the decision at `merged_height`; earlier releases stored none
     # A decision had accepted or applied their removal, and none since the last `reset_chain` has.
     reverted_removal_indices: set[int] = set()
+    phone_cohorts: set[str] = set()  # of the `PhoneLedger`
 
     @property
     def decided_removal_indices(self) -> set[int]:
@@ -47,14 +50,9 @@ class Ledger(Struct):
         self.applied_orders, self.accepted_removals, self.applied_removal_indices = [], [], set()
         self.merged_height, self.merged_hash = 0, b""
 
-    def merge_decision(self, decision: Decision) -> None:
+    def merge_decision(self, decision: Decision, phones: PhoneLedger) -> None:
         """Add the changes of a decision, whose signatures the caller has verified."""
-        keys = {member.index: member.public_key for member in decision.joins}
-        if keys:
-            duplicates = [m for m in self.joins if keys.get(m.index, m.public_key) != m.public_key]
-            self.duplicates += duplicates
-            self.removed_indices -= {member.index for member in duplicates}
-            self.joins = [*(m for m in self.joins if m.index not in keys), *decision.joins]
+        self._merge_joins(decision, phones)
         applied_indices = {removal.index for removal in decision.removals}
         self.applied_removal_indices |= applied_indices
         decided_indices = applied_indices | {r.index for r in decision.accepted_removals}
@@ -66,10 +64,31 @@ class Ledger(Struct):
         self.pending_orders = [o for o in self.pending_orders if o not in decision.key_orders]
         self.merged_height, self.merged_hash = decision.height, decision.compute_hash()
 
-    def find_next_index(self, indices: range) -> int:
+    def _merge_joins(self, decision: Decision, phones: PhoneLedger) -> None:
+        members = list(decision.joins)
+        if (batch := decision.phone_batch) is not None:
+            members += batch.iterate_members(batch.indices)
+        if not (keys := {member.index: member.public_key for member in members}):
+            return
+        rows = (row for index in keys if (row := phones.find_voter(index)))
+        issued = [*self.joins, *(Member(row.voter, row.public_key, "", 0) for row in rows)]
+        duplicates = [m for m in issued if keys.get(m.index, m.public_key) != m.public_key]
+        self.duplicates += duplicates
+        for member in duplicates:
+            self.removed_indices.discard(member.index)
+            if phones.find_voter(member.index):
+                phones.delete_phone(member.index)
+        self.joins = [member for member in self.joins if member.index not in keys]
+        self.joins += itertools.filterfalse(has_ticket_key, decision.joins)
+        if enrolled := list(filter(has_ticket_key, members)):
+            phones.write_phones(PhoneRow(m.index, m.public_key, m.cohort) for m in enrolled)
+            self.phone_cohorts.update(member.cohort for member in enrolled)
+
+    def find_next_index(self, indices: range, phones: PhoneLedger) -> int:
         """Other keys issue the indices outside `indices`."""
         used_indices = (*(member.index for member in self.joins), *self.removed_indices)
         last_index = max(filter(indices.__contains__, used_indices), default=-1)
+        last_index = max(last_index, phones.find_last_index(indices))
         return max(indices.start, self.next_index, last_index + 1)
 
     def list_contacts(self) -> list[Member]:

@@ -19,7 +19,7 @@ DEFAULT_FIRST_API_PORT = 11_000
 MAX_PORT = 65_535
 MAX_RATE_KBPS = 10**9
 MAX_COHORT_LENGTH = 64
-MAX_PEER_COUNT = 65_536
+MAX_PEER_COUNT = 2**20  # of one roster, whose rows each get a directory; more peers can join
 
 # A resolver reads a name that ends in a number, such as "10.1" or "0x7f", as an IPv4 address.
 HOST_NAME = re.compile(

@@ -25,7 +25,7 @@ from tallynet.cluster.table import (
 from tallynet.runtime.documents import parse_file
 from tallynet.runtime.hosts import is_loopback_host
 
-MAX_ROSTER_BYTES = 16 * 2**20
+MAX_ROSTER_BYTES = 128 * 2**20
 COLUMNS = RosterEntry.__struct_fields__
 REQUIRED_COLUMNS = ("host", "port", "api_port")
 _TRUE_TEXTS = ("1", "1.0", "true", "t", "yes", "y", "x")

@@ -115,6 +115,7 @@ def publish_recovery(
     keyring = ledger.build_keyring(Keyring.from_genesis(genesis))
     # An enrollment key has a ledger of its own, and the recovery may have reverted its joins.
     may_have_phones = keyring.has_phones or any(member.is_intermittent for member in ledger.joins)
+    may_have_phones |= bool(ledger.phone_cohorts)
     may_have_phones |= any(order.action == "enroll" for order in keyring.orders)
     if not (keyring.server_lists and may_have_phones):
         return 0

@@ -11,6 +11,7 @@ from tallynet.client import Client
 from tallynet.cluster.decisions import iterate_decisions
 from tallynet.cluster.ledger import Ledger, read_ledger, write_ledger
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME, PEERS_NAME
+from tallynet.cluster.phone_ledger import PhoneLedger, open_phone_ledger
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
 from tallynet.protocol.environment.change_verifier import list_claims
@@ -33,6 +34,7 @@ _RESPONSE_TIMEOUT_SECONDS = 5.0
 class Signer:
     genesis: Genesis
     ledger: Ledger
+    phones: PhoneLedger  # only within the block of `open_signer`
     keyring: Keyring  # after all orders of the ledger, also those that are not submitted yet
     private_key: bytes
     indices: range  # those that it may sign
@@ -63,10 +65,10 @@ def open_signer(
     is_operator = needs_operator or not (directory / ENROLLMENT_KEY_NAME).exists()
     if is_operator:
         _require_operator_key(directory)
-    with lock_directory(directory):
+    with lock_directory(directory), open_phone_ledger(directory) as phones:
         genesis = read_genesis(directory)
         ledger, first_keyring = read_ledger(directory), Keyring.from_genesis(genesis)
-        _merge_decisions(directory, ledger, first_keyring, client)
+        _merge_decisions(directory, ledger, phones, first_keyring, client)
         keyring = ledger.build_keyring(first_keyring)
         if is_operator:
             private_key = _read_operator_key(directory, keyring)
@@ -75,8 +77,9 @@ def open_signer(
             ledger.next_index = max([ledger.next_index, *reserved_stops])
         else:
             private_key, indices = _read_enrollment_key(directory, keyring)
-        ledger.next_index = ledger.find_next_index(indices)
-        yield Signer(genesis, ledger, keyring, private_key, indices)
+        ledger.next_index = ledger.find_next_index(indices, phones)
+        yield Signer(genesis, ledger, phones, keyring, private_key, indices)
+        phones.commit_changes()  # the ledger's `merged_height` must not be ahead of them
         write_ledger(directory, ledger)
         if is_operator:
             _read_operator_key(directory, ledger.build_keyring(first_keyring))
@@ -136,7 +139,11 @@ def _read_enrollment_key(directory: Path, keyring: Keyring) -> tuple[bytes, rang
 
 
 def _merge_decisions(
-    directory: Path, ledger: Ledger, first_keyring: Keyring, client: Client | None
+    directory: Path,
+    ledger: Ledger,
+    phones: PhoneLedger,
+    first_keyring: Keyring,
+    client: Client | None,
 ) -> None:
     if client is not None:
         if (status := client.get_status()).genesis_digest != first_keyring.genesis_digest.hex():
@@ -155,7 +162,7 @@ def _merge_decisions(
             claims = list_claims(ledger.build_applied_keyring(first_keyring), [decision])
             if not all(keyring.is_authorized(change) for keyring, change in claims):
                 raise OperatorError(f"decision {decision.height} has an invalid signature")
-            ledger.merge_decision(decision)
+            ledger.merge_decision(decision, phones)
 
 
 def _find_running_peer(directory: Path) -> Client | None:

@@ -42,8 +42,8 @@ def certify_requests(signer: Signer, requests: Iterable[tuple[str, JoinRequest]]
         for member in members.values()
         if member.is_dialable and member.index not in ledger.removed_indices
     }
-    cohorts = {member.cohort for member in members.values()}
-    spellings = {fold_cohort(cohort): cohort for cohort in sorted(cohorts)}
+    cohorts = _list_cohorts(signer)
+    spellings = {fold_cohort(cohort): cohort for cohort in cohorts}
     certificates: list[Member] = []
     for source, request in requests:
         if (index := duplicates.get(request.public_key)) is not None:
@@ -101,7 +101,9 @@ def sign_removals(
             if index in ambiguous_indices:
                 raise OperatorError(describe_duplicate_index(index))
         ledger.removed_indices.update(indices)
-    keys = {member.index: member.public_key for member in ledger.joins}
+        phones = filter(None, map(signer.phones.find_voter, indices))
+        keys = {row.voter: row.public_key for row in phones}
+    keys |= {member.index: member.public_key for member in ledger.joins}
     removals = (
         Removal(
             index,
@@ -118,6 +120,16 @@ def sign_removals(
 def sign_tally_permission(directory: Path, round_number: int, reader: int) -> str:
     """Return the `permission` with which the peer `reader` serves the tally of a round."""
     return sign_as_operator(directory, TallyPermission(round_number, reader)).format_text()
+
+
+def check_cohort_spelling(signer: Signer, source: str, cohort: str) -> None:
+    if cohort not in (cohorts := _list_cohorts(signer)):
+        _reserve_cohort_spelling(source, cohort, {fold_cohort(name): name for name in cohorts})
+
+
+def _list_cohorts(signer: Signer) -> list[str]:
+    joined = (member.cohort for member in signer.ledger.joins)
+    return sorted({*signer.genesis.packed_members.cohorts, *joined, *signer.ledger.phone_cohorts})
 
 
 def _reserve_cohort_spelling(source: str, cohort: str, spellings: dict[str, str]) -> None:

@@ -36,7 +36,7 @@ from tallynet.tally.labels import Labels
 
 def _needs_sync(decision: Decision) -> bool:
     """Other decisions can be learned again, so their fsync can wait for the warm-up."""
-    return bool(decision.joins or decision.removals or decision.accepted_removals)
+    return bool(decision.joined_peers or decision.removals or decision.accepted_removals)
 
 
 class PostponedStep(NamedTuple):

@@ -48,6 +48,7 @@ from tallynet.protocol.messages.monitoring import AttendanceReply, VersionsReply
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.settings_history import OrderRefusedError
 from tallynet.protocol.replication.finality import Finality
@@ -274,12 +275,17 @@ class ClientRequests:
         self._clock.advance_time(now)
         self._membership.submit_key_orders(orders)
 
+    def submit_phone_batch(self, batch: PhoneBatch, now: float) -> None:
+        """The caller has verified its signature, and repeats the call until a decision has it."""
+        self._clock.advance_time(now)
+        self._membership.phones.add_batch(batch)
+
     def submit_signing_key(self, member: Member, signing_key: bytes, now: float) -> None:
         """The phone `member` has proven its Noise key. It may be unregistered or expired."""
         self._clock.advance_time(now)
         is_unused = self._history.epoch.registry.is_unused_index(member.index)
-        if not is_unused or self._membership.submit_phone(member):
-            self._membership.submit_registration(member.index, signing_key)
+        if not is_unused or self._membership.phones.add_join(member):
+            self._membership.phones.add_registration(member.index, signing_key)
 
     def find_unrepaired_round(self) -> int | None:
         """Return `first_missing_round` for the case that every silent server still has its disk."""

@@ -36,6 +36,7 @@ class Table(enum.IntEnum):
     CERTIFICATE = 30  # by round: the signatures of its final result, for phones
     EVIDENCE = 31  # index 0: the result certificates that phones have shown, and the chain lacks
     ACTIVITY = 32  # by round: the phones that have joined, voted or confirmed in it
+    PHONES = 50  # by `index // PHONES_PER_ROW`: the entries of enrolled phones
 
 
 class Key(NamedTuple):

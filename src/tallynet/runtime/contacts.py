@@ -34,7 +34,7 @@ class ContactWriter:
 
     def _write_contacts(self, registry: Registry) -> None:
         """The file's other contacts stay, since `registry` may be older than they are."""
-        members = {m.index: m for m in (*read_contacts(self._path), *registry.members.joins)}
+        members = {m.index: m for m in (*read_contacts(self._path), *registry.table.joins)}
         contacts = [
             m for m in members.values() if m.is_dialable and m.index not in registry.removed
         ]

@@ -31,6 +31,7 @@ from tallynet.runtime.witness import WITNESS_NAME
 CONFIG_FORMAT_VERSION = 1
 CONFIG_NAME = "peer.json"
 KEY_NAME = "peer.key"
+MAX_GENESIS_BYTES = 2**30  # a member has 50 to 600
 GENESIS_NAME = "genesis.msgpack"
 CONTACTS_NAME = "contacts.json"
 STATE_NAME = "state"
@@ -114,7 +115,7 @@ def has_peer_run(path: Path) -> bool:
 
 
 def read_genesis(directory: Path) -> Genesis:
-    return parse_file(directory / GENESIS_NAME, Genesis.decode_record)
+    return parse_file(directory / GENESIS_NAME, Genesis.decode_record, MAX_GENESIS_BYTES)
 
 
 def read_contacts(directory: Path) -> tuple[Member, ...]:

@@ -57,6 +57,10 @@ class Membership(Protocol):
     def members(self) -> Mapping[int, Member]: ...
 
     @property
+    def table(self) -> Mapping[int, Member]:
+        """The members without the phones that are stored on the disk."""
+
+    @property
     def removed(self) -> frozenset[int]: ...
 
     def find_member(self, index: int) -> Member | None: ...

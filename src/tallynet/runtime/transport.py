@@ -134,7 +134,7 @@ class Transport:
         shared_port: SharedPort | None = None,
     ) -> None:
         """With `bound`, the registered host can be that of a load balancer."""
-        member, members = self.authenticator.member, self.authenticator.get_membership().members
+        member, members = self.authenticator.member, self.authenticator.get_membership().table
         accept: Callable[[], asyncio.Protocol] = partial(Connection, self)
         if shared_port is not None:
             accept = partial(shared_port.create_protocol, accept)

@@ -81,7 +81,7 @@ class Chain:
     def get_acceptors(self, height: int) -> PeerSet:
         """Return every registered peer that is not intermittent, whatever the protocol thinks."""
         if height not in self._acceptors:
-            members = self.get_epoch(height).registry.members.values()
+            members = self.get_epoch(height).registry.table.values()
             always_on = (member.index for member in members if not member.is_intermittent)
             self._acceptors[height] = PeerSet.from_indices(always_on)
         return self._acceptors[height]

@@ -24,7 +24,8 @@ from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
 
 # Every run writes to most tables, but few runs send most types of message.
-_TRIGGERS: list[type | Table] = [*FAULT_TYPES, *[*Table] * 5]
+_PRIMARY_TABLES = [table for table in Table if table < Table.PHONES]  # the others are derived
+_TRIGGERS: list[type | Table] = [*FAULT_TYPES, *_PRIMARY_TABLES * 5]
 _SPLIT_TRIGGERS: list[type] = [Decided, Decided, Admission]
 _SPLIT_SECONDS = 20.0  # enough for a takeover and a commit
 _ROLLBACK_ORIGINS = (*4 * [DiskOrigin.UNVERIFIED], *2 * [DiskOrigin.RESTORED])

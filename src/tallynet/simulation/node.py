@@ -110,7 +110,7 @@ class Node:
 
     def save_contacts(self, registry: Registry) -> None:
         """Keep the servers that have joined outside `storage`, as the runtime's `ContactWriter`."""
-        members = self.contacts | {member.index: member for member in registry.members.joins}
+        members = self.contacts | {member.index: member for member in registry.table.joins}
         servers = {
             index: member
             for index, member in members.items()

@@ -4,10 +4,12 @@ import bisect
 from array import array
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from functools import cached_property, lru_cache, partial, reduce
+from functools import cached_property, lru_cache, partial
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.reachability import RecentReachability
+from tallynet.protocol.chain.recent_changes import RecentChanges
+from tallynet.protocol.chain.registries import Registries
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.disk_record import MAX_NAMED_ACCEPTOR_COUNT
 from tallynet.protocol.environment.timing import Timing
@@ -28,8 +30,7 @@ from tallynet.protocol.records.decision import (
 )
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.ledger import Ledger, apply_decision, compute_ledger
-from tallynet.protocol.records.registry import Registry, build_registry
-from tallynet.protocol.records.uplinks import NO_RATES, decode_uplinks, merge_rates
+from tallynet.protocol.records.registry import Registry
 
 CHAIN_TAG_BYTES = 4  # two chains have the same tag at one height in 4 billion
 CACHED_TAG_COUNT = 8
@@ -88,7 +89,7 @@ class Epoch:
 
     def is_server(self, peer: int) -> bool:
         """Return whether `peer` can be chosen to relay, forward, merge, propose or repair."""
-        members = self.registry.members
+        members = self.layout.placement.members
         return (ordinal := members.find_ordinal(peer)) is not None and bool(
             members.dialable_mask[ordinal] or self.layout.placement.preferred_holder_mask[ordinal]
         )
@@ -109,6 +110,7 @@ class History:
         self.unsigned_leaving_peers = NO_PEERS
         self.recorded_sums: dict[int, Sum] = {}  # by retained or open round: its `Ledger.sum`
         self.lost_rounds: set[int] = set()  # retained ones; see `Decision.lost_rounds`
+        self.recent_changes = RecentChanges()
         self._genesis = genesis
         self._disk = disk
         self._ledger = Ledger(0)  # of the open round
@@ -117,17 +119,15 @@ class History:
         self._sum_heights: dict[int, int] = {}  # by retained round: of its last recorded sum
         self._get_final_ledger = lru_cache(maxsize=CACHED_LEDGER_COUNT)(self._compute_final_ledger)
         self._placement_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each placement
-        self._membership_heights = array("q")  # of the decisions that change the registry
         self._reset_heights: dict[int, list[int]] = {}  # the values of `reset_height`, by round
         self._removal_heights: dict[int, int] = {}  # by removed peer
         self._released_layouts: dict[int, ReleasedLayout] = {}  # by height, in the open round
         self._reachability = RecentReachability(absence_seconds)
-        self._registry = build_registry(genesis)
-        self._applied_count = 0  # of `_membership_heights`, in `_registry`
-        self._previous_registry = (0, self._registry)  # that of a `Final` which has changed it
         self.get_decision = lru_cache(maxsize=CACHED_DECISION_COUNT)(self._load_decision)
         self._last_hash = genesis.compute_digest()
-        self._index_stored_decisions()
+        self._registries = Registries(genesis, disk, self.get_decision)
+        self._index_stored_decisions(is_start=True)
+        self._registries.restore_rows()
         self.epoch = self.build_epoch(self.height)
         self.get_chain_tag = lru_cache(maxsize=CACHED_TAG_COUNT)(self._compute_chain_tag)
 
@@ -331,14 +331,14 @@ class History:
         source = self.epoch if height == self.height else self.get_decision(height)
         return compute_chain_tag(source.previous_hash)
 
-    def _index_stored_decisions(self) -> None:
+    def _index_stored_decisions(self, is_start: bool = False) -> None:
         """Stop at one that is missing, or is of another chain."""
         while (decision := self.read_decision(self.height)) is not None:
             if decision.previous_hash != self._last_hash:
                 return
-            self._index_decision(decision)
+            self._index_decision(decision, is_start)
 
-    def _index_decision(self, decision: Decision) -> None:
+    def _index_decision(self, decision: Decision, is_start: bool = False) -> None:
         self._last_hash = decision.compute_hash()
         first_retained_round = self.first_retained_round
         self.keyring = self.keyring.apply_decision(decision)
@@ -360,11 +360,11 @@ class History:
         if decision.resets_codec:
             heights = self._reset_heights.setdefault(self.last_final_round + 1, [])
             heights.append(decision.height + 1)
-        if decision.changes_registry:
-            self._membership_heights.append(decision.height)
+        self._registries.add_decision(decision, is_stored=is_start)
         for removal in decision.removals:
             self._removal_heights[removal.index] = decision.height
         self._reachability.add_decision(decision)
+        self.recent_changes.add_decision(decision)
         if decision.leaving or self.unsigned_leaving_peers:
             self._update_unsigned_leaving_peers(decision)
         self.height += 1
@@ -397,23 +397,4 @@ class History:
         self.unsigned_leaving_peers = peers - signed
 
     def build_registry(self, height: int) -> Registry:
-        change_count = bisect.bisect_left(self._membership_heights, height)
-        if change_count == self._previous_registry[0]:
-            return self._previous_registry[1]
-        if change_count < self._applied_count:
-            return self._apply_changes(build_registry(self._genesis), 0, change_count)
-        if change_count > self._applied_count:
-            self._previous_registry = (self._applied_count, self._registry)
-            self._registry = self._apply_changes(self._registry, self._applied_count, change_count)
-            self._applied_count = change_count
-        return self._registry
-
-    def _apply_changes(self, registry: Registry, start: int, stop: int) -> Registry:
-        """Apply changes `start` to `stop - 1` in one step, since each step copies the registry."""
-        decisions = [self.get_decision(height) for height in self._membership_heights[start:stop]]
-        return registry.apply_changes(
-            [member for decision in decisions for member in decision.joins],
-            (removal for decision in decisions for removal in decision.removals),
-            reduce(merge_rates, (decode_uplinks(item.uplinks) for item in decisions), NO_RATES),
-            (decision.phones for decision in decisions if decision.phones),
-        )
+        return self._registries.build_registry(height)

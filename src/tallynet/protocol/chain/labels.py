@@ -317,9 +317,8 @@ class LabelStore:
         if self._environment.identity.certificate.is_dialable:  # it must prove a loss
             yield from iterate_earlier_servers(epoch.layout)
         start_time = now - self._environment.identity.timing.demand_lease_seconds
-        servers = epoch.registry.servers
-        for peer in epoch.registry.indices:
-            if peer not in servers and self._detector.was_heard_since(peer, start_time):
+        for peer in epoch.registry.acceptors - epoch.registry.servers:
+            if self._detector.was_heard_since(peer, start_time):
                 yield peer
 
     def _read_row(self, round_number: int) -> EncodedLabels | None:

@@ -2,7 +2,6 @@
 
 from typing import NamedTuple
 
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 
 
@@ -19,21 +18,13 @@ def count_recent_removals(history: History) -> RecentRemovals:
     That round's votes prove that the deciding peers were connected to a majority at its start or
     later. A confirmed loss does not count.
     """
-    registry = history.epoch.registry
+    registry, changes = history.epoch.registry, history.recent_changes.changes
     first_height = history.list_heights(history.last_final_round).start
-    silent = joined = expired = NO_PEERS
-    has_intermittent_peers, has_later_joins = registry.has_intermittent_peers, False
-    for decision in map(history.get_decision, range(first_height, history.height)):
-        unconfirmed = (item.index for item in decision.removals if not item.is_loss_confirmed)
-        silent |= PeerSet.from_indices(unconfirmed) - decision.reachable
-        joined |= PeerSet.from_indices(member.index for member in decision.joins)
-        has_intermittent_peers |= any(member.is_intermittent for member in decision.joins)
-        has_later_joins |= bool(silent and decision.joins)
-        expired |= decision.expired_phones
-    earlier = history.build_epoch(first_height).registry if silent else registry
+    earlier = history.build_registry(first_height) if changes.silent else registry
+    has_phones = registry.has_intermittent_peers or earlier.has_intermittent_peers
     return RecentRemovals(
-        has_intermittent_peers or earlier.has_intermittent_peers or bool(expired),
-        len(silent & (earlier.indices | joined)),
-        has_later_joins,
-        len(expired - registry.indices),
+        has_phones or changes.has_phone_joins or bool(changes.expired),
+        len((changes.silent & earlier.indices) | (changes.silent & changes.joined)),
+        changes.has_later_joins,
+        len(changes.expired - registry.indices),
     )

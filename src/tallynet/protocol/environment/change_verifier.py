@@ -19,6 +19,7 @@ from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.records.decision import Decision, decode_proposal
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.signatures import Change
 
@@ -36,6 +37,7 @@ def list_claims(keyring: Keyring, sources: Iterable[Decision | ChangeRequest]) -
     claims: list[Claim] = []
     for source in sources:
         claims += ((keyring, member) for member in source.joins)
+        claims += [] if source.phone_batch is None else [(keyring, source.phone_batch)]
         signer = keyring
         for order in source.key_orders:
             claims.append((signer, order))
@@ -75,8 +77,10 @@ class ChangeVerifier:
         self._get_height = get_height
         self._get_keyring = get_keyring
         # It outlives a height, because rounds can be shorter than the verification of a batch.
+        # A claim that recurs within each `demand_lease_seconds` stays, and any other is dropped.
         self._verified: set[Hashable] = set()
-        self._verified_expiry = self._clock.now
+        self._earlier_verified: set[Hashable] = set()
+        self._rotation_time = self._clock.now
         self._jobs: dict[Hashable, _Job] = {}  # oldest first
 
     @property
@@ -129,8 +133,9 @@ class ChangeVerifier:
         if self._jobs:
             self._clock.schedule_check(self._clock.now + STEP_INTERVAL_SECONDS)
             self._advance_oldest_job()
-        elif self._clock.now > self._verified_expiry:
-            self._verified.clear()
+        elif self._clock.now > self._rotation_time:
+            self._rotation_time = self._clock.now + self._timing.demand_lease_seconds
+            self._earlier_verified, self._verified = self._verified, set()
 
     def _advance_oldest_job(self) -> None:
         key, (remaining, height, callback) = next(iter(self._jobs.items()))
@@ -147,14 +152,20 @@ class ChangeVerifier:
                 callback()
 
     def _list_unverified(self, claims: Sequence[Claim]) -> list[Claim]:
-        if claims:
-            self._verified_expiry = self._clock.now + self._timing.demand_lease_seconds
-        return [claim for claim in claims if _build_cache_key(*claim) not in self._verified]
+        unverified = []
+        for claim in claims:
+            if (key := _build_cache_key(*claim)) in self._earlier_verified:
+                self._verified.add(key)
+            elif key not in self._verified:
+                unverified.append(claim)
+        return unverified
 
 
 def describe_change(change: Change | KeyOrder) -> str:
     if isinstance(change, KeyOrder):
         return f"key order {change.sequence}"
+    if isinstance(change, PhoneBatch):
+        return f"the batch of phones from index {change.first_index}"
     return f"the change of peer {change.index}"
 
 

@@ -69,6 +69,7 @@ class Mark(enum.Enum):
     CHECKPOINT_FOR_SUM = enum.auto()
     CHECKPOINT_FOR_RECOVERY = enum.auto()
     CHECKPOINT_FOR_SIZE = enum.auto()
+    CHECKPOINT_FOR_PHONES = enum.auto()
     CHECKPOINT_ADOPTED = enum.auto()
     UPLINK_CORRECTED = enum.auto()
     PHONES_EXPIRED = enum.auto()

@@ -9,7 +9,7 @@ from tallynet.consensus.peer_set import PeerIndex, PeerSet
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.records.key_order import KeyOrders
-from tallynet.protocol.records.phone_changes import Registrations
+from tallynet.protocol.records.phone_changes import PhoneBatch, Registrations
 
 # A blocked batch is accepted, but cannot take effect before some peer returns or the operator acts.
 Verdict = Literal["accepted", "blocked", "refused"]
@@ -36,6 +36,7 @@ class ChangeRequest(AttemptMessage, tag=27):
     dry_run_flags: tuple[bool, ...] = ()  # by batch: whether it asks only for the verdict
     # A server has authenticated each of these phones.
     registrations: Registrations = field(default_factory=dict)
+    phone_batch: PhoneBatch | None = None
 
 
 class RemovalReply(Message, tag=70):

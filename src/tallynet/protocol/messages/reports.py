@@ -14,7 +14,7 @@ from tallynet.protocol.records.uplinks import Uplinks
 class CellReport(AttemptMessage, tag=23):
     """The state of one cell, or of several that a forwarder has merged.
 
-    On the wire, peers are named by their positions among the voters of `cells`.
+    On the wire, peers are named by their positions among the voters of `cells`; see `pack_report`.
     """
 
     level: Natural = 0  # of the receiver, in each message of the tree

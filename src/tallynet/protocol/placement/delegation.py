@@ -181,7 +181,7 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
     A voter gets none if sending its own is faster. The leader and the proposer have enough to send,
     and get no voter. Relaying the labels counts as one vote.
     """
-    members, get_rate = placement.registry.members, placement.get_rate
+    members, get_rate = placement.members, placement.get_rate
     is_available = members.build_mask(placement.reachable) & members.dialable_mask
     cell = LazyCells(placement, is_available)[cell_index]
     relays = placement.ranked[: placement.relay_count]

@@ -52,17 +52,13 @@ class ToleratedLoss(NamedTuple):
 @lru_cache(maxsize=1)
 def compute_tolerated_loss(registry: Registry) -> ToleratedLoss:
     """Of peers that are equally fast, or of a larger cohort, the loss takes a random part."""
-    members = registry.members
-    is_acceptor, is_server = map(members.build_mask, (registry.acceptors, registry.servers))
-    is_server, lost_count = (
-        is_server[is_acceptor],
-        len(registry.acceptors) * TOLERATED_LOSS_PERCENT // 100,
-    )
-    rates = np.where(members.uplink_kbps > 0, members.uplink_kbps, DEFAULT_UPLINK_KBPS)[is_acceptor]
+    members = registry.table.select_acceptors()
+    is_server, lost_count = members.dialable_mask, len(members) * TOLERATED_LOSS_PERCENT // 100
+    rates = np.where(members.uplink_kbps > 0, members.uplink_kbps, DEFAULT_UPLINK_KBPS)
     slowest_rate = np.sort(rates)[-max(1, lost_count)]
     is_faster, is_equal = rates > slowest_rate, rates == slowest_rate
     equal_count = (lost_count - is_faster.sum()) * is_server[is_equal].sum() // is_equal.sum()
-    cohorts = members.cohort_numbers[is_acceptor]
+    cohorts = members.cohort_numbers
     sizes = np.bincount(cohorts)
     cohort_servers = np.bincount(cohorts[is_server], minlength=len(sizes))
     cohort_counts = cohort_servers * np.minimum(sizes, lost_count) // np.maximum(sizes, 1)

@@ -210,7 +210,7 @@ class LazyCells:
         order = _swap_unavailable(order, placement.slice_count, is_preferred)
         order = order[np.lexsort((~is_preferred[order], ~is_available[order]))]
         holder_count = max(placement.minimum_holder_count, int(is_available[ordinals].sum()))
-        members = placement.registry.members
+        members = placement.members
         voters, peers = (
             members.peers[ordinals[~members.intermittent_mask[ordinals]]],
             members.peers[order],
@@ -226,7 +226,7 @@ class LazyCells:
             placement.slice_count,
             placement.high_bandwidth_count,
             placement.leader_count,
-            PeerSet.from_indices(members.peers[ordinals].tolist()),
+            placement.collect_voters(PeerSet.from_index(index)),
             rule,
             placement.find_slow_peers(holders[: placement.high_bandwidth_count]),
             tuple(peer for peer in others if peer in placement.servers),
@@ -243,7 +243,7 @@ class Layout:
         leaving: PeerSet = NO_PEERS,
         demoted: PeerSet = NO_PEERS,
     ) -> None:
-        registry, members = placement.registry, placement.registry.members
+        registry, members = placement.registry, placement.members
         self._find_ordinal = members.find_ordinal
         self.placement = placement
         self.reachable = reachable & registry.acceptors
@@ -286,9 +286,8 @@ class Layout:
         )
 
     def get_cell(self, voter: int) -> Cell | None:
-        if (ordinal := self._find_ordinal(voter)) is None:
-            return None
-        return self.cells[self.placement.cell_indices.item(ordinal)]
+        cell_index = self.placement.find_cell_index(voter)
+        return None if cell_index is None else self.cells[cell_index]
 
     def is_holder(self, peer: int) -> bool:
         return (cell := self.get_cell(peer)) is not None and peer in cell.rule.members

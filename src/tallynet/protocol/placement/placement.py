@@ -35,12 +35,13 @@ MAX_FANOUT_FACTOR = 3  # over the lowest; each child costs a relay one copy of t
 PROPOSER_COUNT = 4  # the last workers propose in turn, and have no task while there are others
 SPARE_PERCENT = 10  # of the relays: so many equally fast peers can replace unreachable workers
 # The rules for a new placement. Version 0, of formats 1 to 3, has no minimum size of a cell.
-PLACEMENT_VERSION = 1
+# Versions 0 and 1 rank the phones of `Registry.table` like acceptors.
+PLACEMENT_VERSION = 2
 # A majority of a smaller cell does not survive one lost disk.
 MINIMUM_CELL_SIZE = 3
 
 Indices = NDArray[np.int32]
-Mask = NDArray[np.bool_]  # by ordinal; see `Registry.members`
+Mask = NDArray[np.bool_]  # by ordinal; see `Placement.members`
 _Integers = TypeVar("_Integers", int, NDArray[np.uint64])
 
 
@@ -79,8 +80,9 @@ class Placement:
     ) -> None:
         self.registry = registry
         self.reachable = reachable & registry.acceptors
-        members = registry.members
-        self.index_limit = members.index_limit
+        members = registry.table.select_acceptors() if version >= 2 else registry.table
+        self.members = members  # the peers that have a rank
+        self.phones = registry.indices - members.indices  # `index % cell_count` is their cell
         self.servers = registry.servers
         # The arrays below hold ordinals or are indexed by them, and do not grow with the indices.
         is_reachable, is_dialable = members.build_mask(self.reachable), members.dialable_mask
@@ -131,7 +133,10 @@ class Placement:
         minimum_fanout = max(settings.relay_fanout, -(-len(peers) // len(holders)))
         self.relay_fanout = _select_fanout(minimum_fanout, uplink_bits[ranked])
         self.relay_count = (len(peers) - 1) // self.relay_fanout
-        self.worker_count = min(self._count_workers(uplink_bits[ranked]), len(holders))
+        # The servers of a large fleet of phones all work, although they relay to few peers.
+        worker_count = len(self.phones) // settings.relay_fanout
+        worker_count = max(worker_count, self._count_workers(uplink_bits[ranked]))
+        self.worker_count = min(worker_count, len(holders))
         # A proposer sends as many copies of the labels as a relay, so the last workers are the
         # fastest of those that do not relay.
         free_workers = ranked[self.relay_count : self.worker_count]
@@ -141,7 +146,7 @@ class Placement:
     @property
     def ranked(self) -> Indices:
         """The peer indices of `ranked_ordinals`."""
-        return self.registry.members.peers[self.ranked_ordinals]
+        return self.members.peers[self.ranked_ordinals]
 
     @cached_property
     def proposer_offsets(self) -> list[int]:
@@ -164,15 +169,32 @@ class Placement:
         voters: Indices = self._by_rank[self._cells_by_rank == cell_index]
         return voters
 
+    def find_cell_index(self, voter: int) -> int | None:
+        """Return None if `voter` is not registered."""
+        if voter not in self.registry.members:
+            return None
+        if (ordinal := self.members.find_ordinal(voter)) is None:
+            return voter % self.cell_count
+        cell_index: int = self.cell_indices.item(ordinal)
+        return cell_index
+
+    def collect_voters(self, cells: PeerSet) -> PeerSet:
+        """Return the acceptors and the phones of `cells`."""
+        if len(cells) == self.cell_count:
+            return self.registry.indices
+        voters = self.members.build_set(cells.test_indices(self.cell_indices))
+        for cell_index in cells if self.phones else ():
+            voters |= self.phones.select_residue(self.cell_count, cell_index)
+        return voters - self.registry.expired
+
     def get_rate(self, peer: int) -> int:
         """Return the uplink rate in kbit/s, up to the highest that a measurement can check."""
-        members = self.registry.members
-        kbps: int = members.uplink_kbps.item(members.get_ordinal(peer))
+        kbps: int = self.members.uplink_kbps.item(self.members.get_ordinal(peer))
         return min(kbps or DEFAULT_UPLINK_KBPS, MAX_KBPS)
 
     def list_rates(self, ordinals: Indices) -> NDArray[np.int64]:
         """Return `get_rate` for each of `ordinals`."""
-        kbps = self.registry.members.uplink_kbps[ordinals].astype(np.int64)
+        kbps = self.members.uplink_kbps[ordinals].astype(np.int64)
         return np.minimum(np.where(kbps > 0, kbps, DEFAULT_UPLINK_KBPS), MAX_KBPS)
 
     def find_slow_peers(self, peers: Sequence[int]) -> frozenset[int]:
@@ -210,7 +232,7 @@ class Placement:
         vote.
         """
         holder_count = self.cell_holder_count
-        voter_count = -(-len(self._by_rank) // self.cell_count)
+        voter_count = -(-(len(self._by_rank) + len(self.phones)) // self.cell_count)
         lost_count = voter_count * TOLERATED_LOSS_PERCENT // 100
         variance = _compute_loss_variance(ascending_ranks, self.cell_count)
         margin = math.isqrt(LOSS_MARGIN_DEVIATIONS**2 * variance)

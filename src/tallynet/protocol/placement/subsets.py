@@ -15,45 +15,41 @@ _SHORT_LIST_LENGTH = 16  # up to this, a loop is faster than NumPy on cold cache
 
 
 class Subset:
-    def __init__(self, layout: Layout, peers: Indices) -> None:
+    def __init__(self, peers: Indices) -> None:
         self.peers = peers
-        self._index_limit = layout.placement.index_limit
 
     @classmethod
     def from_cells(cls, layout: Layout, cells: PeerSet) -> "Subset":
-        """List the voters of `cells` in ascending order."""
+        """List the voters of `cells` that have a rank, in ascending order."""
         check_set_limit(cells, len(layout.cells), "cell indices")
         is_voter = cells.build_mask(len(layout.cells))[layout.placement.cell_indices]
-        return cls(layout, layout.placement.registry.members.peers[is_voter])
+        return cls(layout.placement.members.peers[is_voter])
 
     @classmethod
     def from_subtree(cls, layout: Layout, node: int) -> "Subset":
         """List the owners of `node` and of the nodes below it, level by level."""
         layout.tree.check_node(node)
-        return cls(layout, np.asarray(layout.ranked)[layout.tree.list_subtree(node)])
+        return cls(np.asarray(layout.ranked)[layout.tree.list_subtree(node)])
 
     def pack_set(self, peers: PeerSet) -> PeerSet:
         """Return the positions of those of `peers` that are in the list."""
         if peers and len(self.peers) <= _SHORT_LIST_LENGTH:
             return PeerSet(sum(1 << i for i, peer in enumerate(self.peers.data) if peer in peers))
-        return peers and PeerSet.from_mask(peers.build_mask(self._index_limit)[self.peers])
+        return peers and PeerSet.from_mask(peers.test_indices(self.peers))
 
     def unpack_set(self, positions: PeerSet) -> PeerSet:
         if not positions:
             return positions
         check_set_limit(positions, len(self.peers), "positions")
         if len(self.peers) <= _SHORT_LIST_LENGTH:
-            return PeerSet(
-                sum(1 << peer for i, peer in enumerate(self.peers.data) if i in positions)
-            )
-        mask = np.zeros(self._index_limit, np.bool_)
-        mask[self.peers] = positions.build_mask(len(self.peers))
-        return PeerSet.from_mask(mask)
+            return PeerSet.from_indices(p for i, p in enumerate(self.peers.data) if i in positions)
+        return PeerSet.from_array(self.peers[positions.build_mask(len(self.peers))])
 
     def build_set(self) -> PeerSet:
         return self.unpack_set(PeerSet.from_range(0, len(self.peers)))
 
 
 def check_set_limit(indices: PeerSet, limit: int, name: str) -> None:
-    if not indices <= PeerSet.from_range(0, limit):
-        raise RemoteProtocolError(f"a set has {max(indices)}; expected {name} below {limit}")
+    if indices.index_limit > limit:
+        highest = indices.index_limit - 1
+        raise RemoteProtocolError(f"a set has {highest}; expected {name} below {limit}")

@@ -14,7 +14,7 @@ from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.hashed_record import HashedRecord
 from tallynet.protocol.records.batch import Batch, Release, Sum
 from tallynet.protocol.records.key_order import KeyOrders
-from tallynet.protocol.records.phone_changes import PhoneChanges
+from tallynet.protocol.records.phone_changes import PhoneBatch, PhoneChanges
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.records.uplinks import Uplinks
 
@@ -120,6 +120,20 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     @property
     def expired_phones(self) -> PeerSet:
         return NO_PEERS if self.phones is None else self.phones.expired
+
+    @property
+    def phone_batch(self) -> PhoneBatch | None:
+        return None if self.phones is None else self.phones.batch
+
+    @property
+    def joined_peers(self) -> PeerSet:
+        """Those of `joins`, and the indices of `phone_batch`."""
+        peers = PeerSet.from_indices(member.index for member in self.joins)
+        return peers if self.phone_batch is None else peers | self.phone_batch.indices
+
+    @property
+    def has_phone_joins(self) -> bool:
+        return self.phone_batch is not None or any(m.is_intermittent for m in self.joins)
 
     @property
     def changes_registry(self) -> bool:

@@ -10,6 +10,7 @@ from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.protocol.records.server_lists import PublishedList, extend_lists
 from tallynet.protocol.records.settings_history import SettingsHistory
@@ -91,7 +92,7 @@ class Keyring:
         keyring = self.apply_orders(decision.key_orders)
         if (settings := self.settings.apply_decision(decision)) is not self.settings:
             keyring = replace(keyring, settings=settings)
-        if not keyring.has_phones and any(member.is_intermittent for member in decision.joins):
+        if not keyring.has_phones and decision.has_phone_joins:
             keyring = replace(keyring, has_phones=True)
         if decision.is_recovery and keyring.server_lists and keyring.has_phones:
             first_round = keyring.first_replaced_round or max(1, decision.round_number)
@@ -144,10 +145,11 @@ class Keyring:
         return replace(self, server_lists=lists, first_replaced_round=first_round)
 
     def _find_signing_order(self, change: object) -> KeyOrder | None:
-        if isinstance(change, Member):
+        if isinstance(change, Member | PhoneBatch):
+            first_index = change.index if isinstance(change, Member) else change.first_index
+            stop_index = first_index + 1 if isinstance(change, Member) else change.stop_index
             for order in self.enrollment_orders:
-                if order.first_index <= change.index < order.stop_index and verify_change(
-                    change, order.public_key, self.genesis_digest
-                ):
+                is_owner = order.first_index <= first_index < stop_index <= order.stop_index
+                if is_owner and verify_change(change, order.public_key, self.genesis_digest):
                     return order
         return None

@@ -5,6 +5,7 @@ array with an empty signature, and without those fields at its end that follow t
 have their default. So a change keeps its signature when a later release appends a field.
 """
 
+from functools import lru_cache
 from typing import TypeVar
 
 import msgspec
@@ -14,25 +15,30 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 
-Change = Member | Removal
-SignedChange = TypeVar("SignedChange", Member, Removal, KeyOrder, TallyPermission, RecoveryOrder)
+Change = Member | Removal | PhoneBatch
+SignedChange = TypeVar(
+    "SignedChange", Member, Removal, PhoneBatch, KeyOrder, TallyPermission, RecoveryOrder
+)
 
 _CONTEXTS = {
     Member: "tallynet member",
     Removal: "tallynet removal",
+    PhoneBatch: "tallynet phone batch",
     KeyOrder: "tallynet key order",
     TallyPermission: "tallynet tally",
     RecoveryOrder: "tallynet recovery",
 }
+_load_private_key = lru_cache(maxsize=1)(Ed25519PrivateKey.from_private_bytes)  # a multiplication
 
 
 def sign_change(
     change: SignedChange, operator_private_key: bytes, genesis_digest: bytes
 ) -> SignedChange:
     """Return `change` with a signature that is valid only in the network `genesis_digest`."""
-    key = Ed25519PrivateKey.from_private_bytes(operator_private_key)
+    key = _load_private_key(operator_private_key)
     signature = key.sign(_encode_signed_content(change, genesis_digest))
     return msgspec.structs.replace(change, signature=signature)
 

@@ -1,5 +1,6 @@
 """An acceptor's checks of a decision's `PhoneChanges`. They depend only on the chain."""
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import compute_share
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.records.decision import Decision, Final
@@ -14,6 +15,10 @@ def check_phone_changes(epoch: Epoch, decision: Decision) -> None:
     for index, key in changes.registrations.items():
         if not registry.accepts_registration(index, key):
             raise RemoteProtocolError(f"peer {index} is no phone that is expired or lacks a key")
+    if (batch := changes.batch) is not None:
+        joined = PeerSet.from_indices(member.index for member in decision.joins)
+        if joined & batch.indices or not registry.accepts_batch(batch):
+            raise RemoteProtocolError(f"the batch from index {batch.first_index} has a used index")
     if not (expired := changes.expired):
         return
     if not (isinstance(outcome, Final) and decision.needs_confirmations):

@@ -8,6 +8,7 @@ from tallynet.runtime.api.connection import Handler
 from tallynet.runtime.api.exchange import Request, Response
 from tallynet.runtime.api.fleet_routes import FleetRoutes
 from tallynet.runtime.api.monitoring import MonitoringRoutes
+from tallynet.runtime.api.phone_route import PhoneRoute
 from tallynet.runtime.api.recovery_route import RecoveryRoute
 from tallynet.runtime.api.router import Route, Router, RouteTable
 from tallynet.runtime.api.routes import Routes
@@ -22,6 +23,7 @@ def list_routes(driver: Driver) -> list[Route]:
         FleetRoutes(driver),
         RecoveryRoute(driver),
         SettingsRoutes(driver),
+        PhoneRoute(driver),
         MonitoringRoutes(driver),
     )
     return [route for group in groups for route in group.list_routes()]

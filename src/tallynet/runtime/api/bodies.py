@@ -102,6 +102,11 @@ class RecoveryRequest(Struct, forbid_unknown_fields=True):
     key_orders: Annotated[list[KeyOrder], Meta(max_length=MAX_ORDER_COUNT)] = []
 
 
+class RegisteredPhones(Struct):
+    # Those of the batch that are removed, or are not registered with its key for another reason.
+    refused_indices: list[int]
+
+
 class RecoveryResult(Struct):
     height: int  # it is above that of the order
 

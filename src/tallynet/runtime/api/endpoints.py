@@ -4,6 +4,7 @@ import enum
 from typing import NamedTuple
 
 from tallynet.protocol.interface import CancelledRemovals, RoundRecord
+from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
     MESSAGEPACK_TYPE,
@@ -16,6 +17,7 @@ from tallynet.runtime.api.bodies import (
     Pending,
     RecoveryRequest,
     RecoveryResult,
+    RegisteredPhones,
     RoundSettings,
 )
 
@@ -137,6 +139,21 @@ class Endpoint(enum.Enum):
         {200: RecoveryResult},
         {400: "invalid_parameter", 403: "read_only_token", 503: "unavailable"},
         ("timeout",),
+    )
+    POST_PHONES = Operation(
+        "POST",
+        "/v1/phones",
+        "Register a signed batch of phones, and wait for the decision.",
+        {200: RegisteredPhones, 202: Pending},
+        {
+            400: "invalid_parameter, invalid_body",
+            403: "read_only_token",
+            413: "body_too_large",
+            422: "invalid_signature",
+            503: "catching_up",
+        },
+        ("timeout",),
+        PhoneBatch,
     )
     POST_RECOVERY = Operation(
         "POST",

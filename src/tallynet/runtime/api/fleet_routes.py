@@ -137,7 +137,7 @@ class FleetRoutes:
 
     def _index_joins(self, decision: Decision) -> None:
         next_round = decision.compute_next_position().round_number
-        self._first_rounds |= {member.index: next_round for member in decision.joins}
+        self._first_rounds |= dict.fromkeys(decision.joined_peers, next_round)
 
     def _index_decisions(self) -> bool:
         """Read the next decisions. Return whether there may be more."""

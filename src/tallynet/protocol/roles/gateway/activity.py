@@ -89,9 +89,8 @@ class PhoneActivity:
     def _index_decisions(self) -> None:
         stop_height = min(self._history.height, self._height + DECISIONS_PER_STEP)
         for decision in map(self._history.get_decision, range(self._height, stop_height)):
-            indices = [member.index for member in decision.joins]
-            indices += decision.phones.registrations if decision.phones else ()
-            phones = PeerSet.from_indices(indices)
+            returned = decision.phones.registrations if decision.phones else ()
+            phones = decision.joined_peers | PeerSet.from_indices(returned)
             if isinstance(decision.outcome, Final):
                 phones |= decision.outcome.participants
             self._add_phones(decision.round_number, phones)

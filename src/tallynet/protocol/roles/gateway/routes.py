@@ -145,12 +145,12 @@ class Routes:
         registry, is_accepted = self._history.epoch.registry, True
         if (member := registry.find_member(ticket.voter)) is None:
             if (member := self._verify_ticket(ticket)).signing_key:  # see `submit_signing_key`
-                is_accepted = self._membership.submit_phone(member)
+                is_accepted = self._membership.phones.add_join(member)
         elif member.signing_key == ticket.public_key:
             if ticket.voter in registry.members:
                 self._send_body(request, 200)
                 return
-            is_accepted = self._membership.submit_registration(ticket.voter)
+            is_accepted = self._membership.phones.add_registration(ticket.voter)
         elif member.signing_key or not member.is_intermittent:
             raise RefusalError("other_key", f"voter {ticket.voter} has another key")
         if not is_accepted:
@@ -161,7 +161,7 @@ class Routes:
         """An expired phone is registered again. Until then, it can confirm and read."""
         statement = self._view.verify_request(signed, statement_type)
         if statement.voter not in self._history.epoch.registry.members:
-            self._membership.submit_registration(statement.voter)
+            self._membership.phones.add_registration(statement.voter)
             if statement_type in (Vote, Presence):
                 raise RefusalError("not_registered", f"voter {statement.voter} has expired")
         return statement

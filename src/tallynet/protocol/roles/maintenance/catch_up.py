@@ -225,7 +225,7 @@ class CatchUp:
 
         The ping and its answer carry heights, so whichever side is behind finds out.
         """
-        members = self._history.epoch.registry.members
+        members = self._history.epoch.layout.placement.members
         peers = members.peers[members.dialable_mask]
         if (peer := peers.item(self._random.randrange(len(peers)))) != self._index:
             self._detector.send_ping(peer)

@@ -74,6 +74,8 @@ class CheckpointPolicy:
             mark = Mark.CHECKPOINT_FOR_RECOVERY
         elif self._is_height_full():
             mark = Mark.CHECKPOINT_FOR_SIZE
+        elif self._has_waiting_phones():
+            mark = Mark.CHECKPOINT_FOR_PHONES
         elif (cause := self._find_cause(fleet)) is None:
             self._polls.reset_timeout()
         elif self._polls.check_timeout(fleet.reachable, self._timing.abort_timeout_seconds):
@@ -84,6 +86,7 @@ class CheckpointPolicy:
             self.keeps_layout = mark in (
                 Mark.CHECKPOINT_FOR_RECOVERY,
                 Mark.CHECKPOINT_FOR_SIZE,
+                Mark.CHECKPOINT_FOR_PHONES,
             ) or (mark is Mark.CHECKPOINT_FOR_SUM and not self._folds.is_recording_due)
             self._supervisor.begin_checkpoint()
 
@@ -95,6 +98,14 @@ class CheckpointPolicy:
         vote_count = len(supervisor.admitted - epoch.ledger.voters)
         is_full = vote_count >= MAX_CELL_VOTE_COUNT * len(epoch.layout.cells)
         return is_full and not supervisor.has_enough_votes
+
+    def _has_waiting_phones(self) -> bool:
+        """A checkpoint delays the votes in transit, so one that follows votes is spaced."""
+        supervisor, timing = self._supervisor, self._timing
+        if not self._changes.has_many_phones or supervisor.has_enough_votes:
+            return False
+        seconds = timing.abort_timeout_seconds if supervisor.report.admitted else 0
+        return self._clock.check_deadline(self._start_time + seconds)
 
     def _find_cause(self, fleet: FleetState) -> Mark | None:
         supervisor = self._supervisor

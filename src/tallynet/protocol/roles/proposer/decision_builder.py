@@ -158,7 +158,8 @@ class DecisionBuilder:
             leaders, admitted = self._supervisor.blocked_leaders, self._supervisor.admitted
             reachable = leaders.select_connected_peers(reachable, admitted)
         keeps_layout = isinstance(outcome, Checkpoint) and self._checkpoints.keeps_layout
-        if keeps_layout and not (joins or plan.applied or plan.leaving):
+        has_new_acceptors = not all(member.is_intermittent for member in joins)
+        if keeps_layout and not (has_new_acceptors or plan.applied or plan.leaving):
             reachable = self._restrict_to_layout(reachable)
         # A server that leaves with this decision may be one of the keepers. The outcome may rely
         # on the open round's sum, which a majority of the servers has.

@@ -329,7 +329,7 @@ class Supervisor:
         if self.has_enough_votes or not self.report.closed_set_checksums:
             return
         cells = PeerSet.from_indices(self.report.closed_set_checksums)
-        if Subset.from_cells(self._epoch.layout, cells).build_set() <= self.admitted:
+        if self._epoch.layout.placement.collect_voters(cells) <= self.admitted:
             return
         self._early_close_time = min(self._early_close_time, self._clock.now)
         if self._clock.check_deadline(self._early_close_time + self._timing.abort_timeout_seconds):

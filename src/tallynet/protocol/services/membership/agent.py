@@ -13,13 +13,10 @@ from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.interface import CancelledRemovals, PendingRemovals
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, RemovalReply
 from tallynet.protocol.records.key_order import KeyOrder
-from tallynet.protocol.records.phone_changes import Registrations
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.membership.pending_phones import PendingPhones
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
 from tallynet.protocol.services.membership.requested_batches import attach_batches
-
-# Each request to the leader lists all of them.
-MAX_PENDING_PHONE_COUNT = 1_000
 
 
 @dataclass
@@ -55,8 +52,7 @@ class MembershipAgent:
         self._history = history
         self._first_answer_time = math.inf  # of any contact, while this peer joins
         self._joining: dict[int, _JoiningProcess] = {}
-        self._phones: dict[int, tuple[Member, float]] = {}  # each with the time of its request
-        self._registrations: dict[int, tuple[bytes, float]] = {}  # likewise; see `Registrations`
+        self.phones = PendingPhones(environment.clock, history)
         self._removals = RemovalBatches(environment.clock, history)
         self._round_number = history.epoch.round_number
         self._round_time = -math.inf  # when this peer entered that round, unless it started in it
@@ -79,20 +75,6 @@ class MembershipAgent:
     def cancel_removals(self) -> CancelledRemovals:
         self._restart_requests()
         return self._removals.cancel_batches()
-
-    def submit_phone(self, member: Member) -> bool:
-        """The caller has verified `member`. Return False if too many phones are pending."""
-        if len(self._phones) < MAX_PENDING_PHONE_COUNT:
-            self._phones.setdefault(member.index, (member, self._clock.now))
-        self._clock.schedule_tick()
-        return member.index in self._phones
-
-    def submit_registration(self, index: int, signing_key: bytes = b"") -> bool:
-        """The caller has authenticated the phone. Return False if too many are pending."""
-        if len(self._registrations) < MAX_PENDING_PHONE_COUNT:
-            self._registrations.setdefault(index, (signing_key, self._clock.now))
-        self._clock.schedule_tick()
-        return index in self._registrations
 
     def describe_removals(self) -> PendingRemovals | None:
         return self._removals.describe_removals()
@@ -136,45 +118,34 @@ class MembershipAgent:
             self._round_number, self._round_time = epoch.round_number, self._clock.now
         self._discard_unauthorized_changes()
         self._removals.discard_removals()
-        is_unused = epoch.registry.is_unused_index
-        self._phones = {index: item for index, item in self._phones.items() if is_unused(index)}
-        nonces = self._watch_joining_processes() | dict.fromkeys(self._phones, 0)
-        if nonces != self._requested_nonces:
+        nonces = self._watch_joining_processes()
+        if self.phones.check_changes() or nonces != self._requested_nonces:
             self._requested_nonces, self._pending_request = nonces, PendingRequest(self._detector)
         is_withdrawing = (
             self._clock.now < self._withdrawal_expiry and self._requested_height == epoch.height
         )
         if not (self._removals or self._key_orders) or epoch.height != self._wait_height:
             self._wait_height, self._wait_start = epoch.height, math.inf
-        registrations = self._select_registrations()
-        if not (nonces or registrations or self._removals or self._key_orders or is_withdrawing):
+        if not (nonces or self.phones or self._removals or self._key_orders or is_withdrawing):
             return
         self._clock.schedule_tick()
         cell = epoch.layout.get_cell(self._identity.index)
         leader = self._detector.select_peer(cell.iterate_leaders(epoch.height) if cell else ())
         if leader is not None and self._pending_request.is_due(leader, epoch.height):
-            joins = [self._get_join(index)[0] for index in nonces]
+            joins = [self._joining[index].member for index in nonces]
             if joins or self._removals:
                 self._requested_height = epoch.height
                 self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
             age_seconds = self._compute_age_seconds(nonces)
+            joins += self.phones.list_joins()
             request = ChangeRequest(epoch.height, joins, [], nonces, age_seconds, self._key_orders)
-            request.registrations = registrations
+            request.registrations = self.phones.select_registrations()
+            request.phone_batch = self.phones.first_batch
             request = attach_batches(request, self._removals.prepare_request())
             self._outbox.send_message(leader, request)
         self._leader = leader
         if leader is not None and (self._removals or self._key_orders or self._backup is not None):
             self._send_backup_request()
-
-    def _select_registrations(self) -> Registrations:
-        """Discard those that have taken effect. That of a joining phone waits for its join."""
-        is_valid = self._history.epoch.registry.accepts_registration
-        self._registrations = {
-            index: item
-            for index, item in self._registrations.items()
-            if index in self._phones or is_valid(index, item[0])
-        }
-        return {i: key for i, (key, _) in self._registrations.items() if i not in self._phones}
 
     def _restart_requests(self) -> None:
         self._pending_request = PendingRequest(self._detector)
@@ -203,17 +174,10 @@ class MembershipAgent:
             request = attach_batches(request, self._removals.prepare_request())
             self._outbox.send_message(backup, request)
 
-    def _get_join(self, index: int) -> tuple[Member, float]:
-        """Return the certificate, and the time since which it has waited."""
-        if index in self._phones:
-            return self._phones[index]
-        return self._joining[index].member, self._joining[index].start_time
-
     def _compute_age_seconds(self, joining: Iterable[int]) -> int:
         """A change can take several decisions, and waits for a slow round only once."""
-        start_times = [self._get_join(index)[1] for index in joining]
-        start_times += (time for _, time in self._registrations.values())
-        start_times.append(self._removals.start_time)
+        start_times = [self._joining[index].start_time for index in joining]
+        start_times += (self.phones.start_time, self._removals.start_time)
         if self._key_orders:
             start_times.append(self._key_order_time)
         return int(max(0, self._clock.now - max(min(start_times), self._round_time)))
@@ -223,7 +187,6 @@ class MembershipAgent:
         if (keyring := self._history.keyring) is self._keyring:
             return
         self._joining = {i: p for i, p in self._joining.items() if keyring.is_authorized(p.member)}
-        self._phones = {i: p for i, p in self._phones.items() if keyring.is_authorized(p[0])}
         self._key_orders, self._keyring = keyring.select_orders(self._key_orders), keyring
 
     def _request_join(self) -> None:

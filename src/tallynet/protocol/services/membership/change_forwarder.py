@@ -14,7 +14,10 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
-from tallynet.protocol.services.membership.pending_changes import MAX_JOINS_PER_DECISION
+from tallynet.protocol.services.membership.pending_changes import (
+    MAX_PHONES_PER_DECISION,
+    limit_join_count,
+)
 from tallynet.protocol.services.membership.requested_batches import attach_batches, extract_batches
 
 # Each message has all changes. The first leaves at once, since a height can be short, and the delay
@@ -97,17 +100,18 @@ class ChangeForwarder:
     def _merge_requests(self, level: _Level, next_index: int) -> ChangeRequest:
         requests = [request for request, _ in level.requests.values()]
         joins = {m.index: (m, r.nonces.get(m.index, 0)) for r in requests for m in r.joins}
-        indices = sorted(joins)[:MAX_JOINS_PER_DECISION]
+        members = limit_join_count(joins[index][0] for index in sorted(joins))
         ages = (r.age_seconds + self._clock.now - time for r, time in level.requests.values())
         registrations = (item for request in requests for item in request.registrations.items())
         merged = ChangeRequest(
             self._height,
-            [joins[index][0] for index in indices],
+            members,
             [],
-            {index: joins[index][1] for index in indices},
+            {m.index: nonce for m in members if (nonce := joins[m.index][1])},
             int(max([0, *ages])),
             max((request.key_orders for request in requests), key=len, default=()),
             next_index,
-            registrations=dict(islice(registrations, MAX_JOINS_PER_DECISION)),
+            registrations=dict(islice(registrations, MAX_PHONES_PER_DECISION)),
+            phone_batch=next(filter(None, (request.phone_batch for request in requests)), None),
         )
         return attach_batches(merged, (batch for r in requests for batch in extract_batches(r)))

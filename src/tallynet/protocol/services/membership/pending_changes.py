@@ -18,7 +18,7 @@ from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.placement.layout import build_fleet_rule
 from tallynet.protocol.records.decision import Final, Outcome
 from tallynet.protocol.records.key_order import KeyOrder
-from tallynet.protocol.records.phone_changes import PhoneChanges, Registrations
+from tallynet.protocol.records.phone_changes import PhoneBatch, PhoneChanges, Registrations
 from tallynet.protocol.services.membership.removal_policy import (
     FleetState,
     RemovalPlan,
@@ -33,6 +33,9 @@ from tallynet.protocol.services.membership.requested_batches import (
 
 # A certificate has about 130 bytes, and a relay node sends each decision to 6 peers or more.
 MAX_JOINS_PER_DECISION = 1_000
+# A network with so many waiting phones has few servers, and fast ones. Each verifies them in 0.5 s.
+MAX_PHONES_PER_DECISION = 4_000
+URGENT_PHONE_COUNT = 1_000  # so many waiting phones get a checkpoint without the usual delay
 
 
 class Changes(NamedTuple):
@@ -48,12 +51,27 @@ class _Join(NamedTuple):
     expiry: float
 
 
+def limit_join_count(members: Iterable[Member]) -> list[Member]:
+    """Return the first peers and the first phones, as many as a decision takes."""
+    remaining_counts, selected = [MAX_JOINS_PER_DECISION, MAX_PHONES_PER_DECISION], []
+    for member in members:
+        if remaining_counts[member.is_intermittent]:
+            remaining_counts[member.is_intermittent] -= 1
+            selected.append(member)
+    return selected
+
+
 def select_common_peers(sets: Iterable[PeerSet], minimum_count: int) -> PeerSet:
     """Return the peers that are in at least `minimum_count` of `sets`."""
     levels = [NO_PEERS] * minimum_count  # level i has the peers that are in over i sets so far
     for peers in sets:
         levels = [levels[0] | peers, *(high | (low & peers) for low, high in pairwise(levels))]
     return levels[-1]
+
+
+def _must_keep_quorum(fleet: FleetState) -> bool:
+    """A join that may never vote must not take the quorum from a round that has it."""
+    return fleet.has_enough_votes and not fleet.is_final
 
 
 class PendingChanges:
@@ -84,6 +102,8 @@ class PendingChanges:
             self._accepted_time = self._clock.now if is_first else -math.inf
         self._joins: dict[int, _Join] = {}
         self.registrations: Registrations = {}  # a decision always applies them
+        self._phone_batch: PhoneBatch | None = None
+        self._phone_count = 0  # of `_joins`
         self._keyring = history.keyring
         self._idle_phones: dict[int, PeerSet] = {}  # by listed server
         self._batches: dict[int, list[RequestedBatch]] = {}  # by forwarder
@@ -99,9 +119,18 @@ class PendingChanges:
         return min(self._accepted_time, self._request_time if self._has_requests else math.inf)
 
     @property
+    def has_many_phones(self) -> bool:
+        count = self._phone_count + len(self.registrations)
+        return self._has_requests and (self._phone_batch is not None or count >= URGENT_PHONE_COUNT)
+
+    @property
     def _has_requests(self) -> bool:
         return self._clock.now < self._expiry and bool(
-            self._joins or self._removal_expiries or self.key_orders or self.registrations
+            self._joins
+            or self._removal_expiries
+            or self.key_orders
+            or self.registrations
+            or self._phone_batch
         )
 
     def handle_request(self, forwarder: int, request: ChangeRequest) -> None:
@@ -114,16 +143,21 @@ class PendingChanges:
         expiry = now + self._timing.demand_lease_seconds
         self.key_orders = max(self.key_orders, request.key_orders, key=len)
         for index, key in request.registrations.items():
-            has_capacity = len(self.registrations) < MAX_JOINS_PER_DECISION
-            if has_capacity and registry.accepts_registration(index, key):
-                self.registrations.setdefault(index, key)
-        if request.joins or batches or request.key_orders or request.registrations:
+            has_capacity = len(self.registrations) < MAX_PHONES_PER_DECISION
+            is_new = has_capacity and index not in self.registrations
+            if is_new and registry.accepts_registration(index, key):
+                self.registrations[index] = key
+        if request.phone_batch is not None and registry.accepts_batch(request.phone_batch):
+            self._phone_batch = request.phone_batch
+        has_phones = request.registrations or request.phone_batch
+        if request.joins or batches or request.key_orders or has_phones:
             self._expiry = expiry
         self._joins = {i: join for i, join in self._joins.items() if join.forwarder != forwarder}
         for member in request.joins:
             if registry.is_unused_index(member.index):
                 nonce = request.nonces.get(member.index, 0)
                 self._joins[member.index] = _Join(member, nonce, forwarder, expiry)
+        self._phone_count = sum(join.member.is_intermittent for join in self._joins.values())
         previous_batches = self._batches.get(forwarder) if self._is_current(forwarder) else None
         self._removal_expiries.pop(forwarder, None)
         if any(batch.removals or batch.peers & self._accepted_peers for batch in batches):
@@ -150,7 +184,9 @@ class PendingChanges:
         if expired:
             self._outbox.count_mark(Mark.PHONES_EXPIRED)
         registrations = dict(sorted(self.registrations.items()))
-        return PhoneChanges(registrations, expired) if registrations or expired else None
+        batch = None if _must_keep_quorum(fleet) else self._phone_batch
+        has_changes = registrations or expired or batch
+        return PhoneChanges(registrations, expired, batch) if has_changes else None
 
     def answer_removals(self, fleet: FleetState, child_level: int) -> None:
         """`fleet` is from a poll that began after `removal_time`."""
@@ -181,18 +217,16 @@ class PendingChanges:
 
     def _plan_changes(self, fleet: FleetState, batches: list[RequestedBatch]) -> Changes:
         now, removals = self._clock.now, {r.index for batch in batches for r in batch.removals}
-        keeps_quorum = fleet.has_enough_votes and not fleet.is_final
-        joins = self._limit_joins(
-            [
-                join
-                for index, join in sorted(self._joins.items())
-                if now < join.expiry
-                and join.forwarder in fleet.reachable
-                and index not in removals
-                and (join.member.is_dialable or not keeps_quorum)
-            ][:MAX_JOINS_PER_DECISION],
-            fleet,
+        imported = NO_PEERS if self._phone_batch is None else self._phone_batch.indices
+        candidates = limit_join_count(
+            join.member
+            for index, join in sorted(self._joins.items())
+            if now < join.expiry
+            and join.forwarder in fleet.reachable
+            and not (index in removals or index in imported)
+            and (join.member.is_dialable or not _must_keep_quorum(fleet))
         )
+        joins = self._limit_joins([self._joins[member.index] for member in candidates], fleet)
         members = tuple(join.member for join in joins)
         plan = self._policy.plan_removals(batches, members, fleet)
         if plan.refusals:
@@ -219,7 +253,10 @@ class PendingChanges:
         One join adds a fresh acceptor and raises the quorum by at most one. So does every join in
         a network that needs all of its peers.
         """
-        if not joins or self._settings.quorum_percent == 100:
+        if (
+            all(join.member.is_intermittent for join in joins)
+            or self._settings.quorum_percent == 100
+        ):
             return joins
         responders = Responders(fleet.reachable, fleet.responders.restarted, fleet.responders.wiped)
 

@@ -158,7 +158,7 @@ class RemovalPolicy:
             subset = phones & PeerSet.from_range(0, stop_index)
             return bool(self._find_minority_refusal(subset, subset, reachable_count))
 
-        stop_indices = range(1, self._registry.members.index_limit + 1)
+        stop_indices = range(1, phones.index_limit + 1)
         return phones & PeerSet.from_range(0, bisect.bisect(stop_indices, False, key=is_refused))
 
     @cached_property

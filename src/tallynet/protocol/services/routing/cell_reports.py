@@ -1,8 +1,12 @@
 """Merges reports, and converts them to and from their form on the wire."""
 
+from collections.abc import Callable
+from functools import reduce
+
 import numpy as np
 from msgspec.structs import replace
 
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.placement.subsets import Subset
@@ -36,27 +40,27 @@ def merge_reports(layout: Layout, old: CellReport, new: CellReport) -> CellRepor
 
 
 def pack_report(layout: Layout, report: CellReport) -> CellReport:
+    """Most phones have no position, so a network with such phones names its peers by index."""
     voters = Subset.from_cells(layout, report.cells)
     rates = np.zeros(len(voters.peers), np.int32)
     if report.uplinks:
         rates_by_peer = decode_uplinks(report.uplinks)
         count = np.searchsorted(voters.peers, len(rates_by_peer))
         rates[:count] = rates_by_peer[voters.peers[:count]]
-    return replace(
-        report,
-        admitted=voters.pack_set(report.admitted),
-        unreachable=voters.pack_set(report.unreachable),
-        returned=voters.pack_set(report.returned),
-        blocked_voters=voters.pack_set(report.blocked_voters),
-        uplinks={},
-        encoded_uplinks=encode_uplinks(rates),
-    )
+    if not layout.placement.phones:
+        report = _convert_sets(report, voters.pack_set)
+    return replace(report, uplinks={}, encoded_uplinks=encode_uplinks(rates))
 
 
 def unpack_report(layout: Layout, report: CellReport) -> CellReport:
     voters, cells = Subset.from_cells(layout, report.cells), report.cells
     rates = decode_uplinks(report.encoded_uplinks)
-    if not (
+    if not layout.placement.phones:
+        report, unexpected = _convert_sets(report, voters.unpack_set), NO_PEERS
+    else:
+        unexpected = report.admitted | report.unreachable | report.returned | report.blocked_voters
+        unexpected = reduce(PeerSet.__sub__, (layout.cells[i].voters for i in cells), unexpected)
+    if unexpected or not (
         len(rates) <= len(voters.peers)
         and report.waiting_cells | report.blocked_cells <= cells
         and report.closed_set_checksums.keys() <= set(cells)
@@ -65,10 +69,16 @@ def unpack_report(layout: Layout, report: CellReport) -> CellReport:
     positions = np.flatnonzero(rates)
     return replace(
         report,
-        admitted=voters.unpack_set(report.admitted),
-        unreachable=voters.unpack_set(report.unreachable),
-        returned=voters.unpack_set(report.returned),
-        blocked_voters=voters.unpack_set(report.blocked_voters),
         uplinks=dict(zip(voters.peers[positions].tolist(), rates[positions].tolist(), strict=True)),
         encoded_uplinks=b"",
+    )
+
+
+def _convert_sets(report: CellReport, convert_set: Callable[[PeerSet], PeerSet]) -> CellReport:
+    return replace(
+        report,
+        admitted=convert_set(report.admitted),
+        unreachable=convert_set(report.unreachable),
+        returned=convert_set(report.returned),
+        blocked_voters=convert_set(report.blocked_voters),
     )

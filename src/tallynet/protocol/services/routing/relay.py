@@ -9,6 +9,8 @@ import math
 from collections.abc import Callable
 from functools import partial
 
+import numpy as np
+
 from tallynet.consensus.messages import Accept, Prepare, Reply, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
@@ -118,9 +120,9 @@ class Relay:
         root = self._broadcasts.get(ROOT_NODE)
         if root is None or not root.is_accept:
             return NO_PEERS
-        is_responder = root.reply.responders.members.build_mask(self._layout.placement.index_limit)
         tree = self._layout.tree
-        return tree.find_silent_nodes(is_responder[self._layout.ranked[: tree.node_count]])
+        owners = np.asarray(self._layout.ranked[: tree.node_count])
+        return tree.find_silent_nodes(root.reply.responders.members.test_indices(owners))
 
     def get_idle_deadline(self) -> float:
         """Return when the decision is overdue, if the start of a proposal has arrived."""
