@@ -4,6 +4,7 @@ A ledger that was restored from a backup lacks the latest certificates. Two othe
 or their indices: a second file with the next index, and the decisions of a running peer.
 """
 
+import hashlib
 import itertools
 from dataclasses import replace
 from pathlib import Path
@@ -65,24 +66,32 @@ class Ledger(Struct):
         self.merged_height, self.merged_hash = decision.height, decision.compute_hash()
 
     def _merge_joins(self, decision: Decision, phones: PhoneLedger) -> None:
-        members = list(decision.joins)
+        enrolled = [
+            PhoneRow(member.index, member.public_key, member.cohort)
+            for member in filter(has_ticket_key, decision.joins)
+        ]
+        issued = [row for m in decision.joins for row in phones.list_phones(m.index, m.index + 1)]
         if (batch := decision.phone_batch) is not None:
-            members += batch.iterate_members(batch.indices)
-        if not (keys := {member.index: member.public_key for member in members}):
+            enrolled += (
+                PhoneRow(index, hashlib.sha256(batch.get_key(index)).digest(), batch.cohort)
+                for index in range(batch.first_index, batch.stop_index)
+            )
+            issued += phones.list_phones(batch.first_index, batch.stop_index)
+        keys = {member.index: member.public_key for member in decision.joins}
+        if not (keys := keys | {row.voter: row.public_key for row in enrolled}):
             return
-        rows = (row for index in keys if (row := phones.find_voter(index)))
-        issued = [*self.joins, *(Member(row.voter, row.public_key, "", 0) for row in rows)]
-        duplicates = [m for m in issued if keys.get(m.index, m.public_key) != m.public_key]
+        duplicates = [m for m in self.joins if keys.get(m.index, m.public_key) != m.public_key]
+        for row in issued:
+            if keys[row.voter] != row.public_key:
+                duplicates.append(Member(row.voter, row.public_key, "", 0))
+                phones.delete_phone(row.voter)
         self.duplicates += duplicates
-        for member in duplicates:
-            self.removed_indices.discard(member.index)
-            if phones.find_voter(member.index):
-                phones.delete_phone(member.index)
+        self.removed_indices -= {member.index for member in duplicates}
         self.joins = [member for member in self.joins if member.index not in keys]
         self.joins += itertools.filterfalse(has_ticket_key, decision.joins)
-        if enrolled := list(filter(has_ticket_key, members)):
-            phones.write_phones(PhoneRow(m.index, m.public_key, m.cohort) for m in enrolled)
-            self.phone_cohorts.update(member.cohort for member in enrolled)
+        if missing := set(enrolled).difference(issued):
+            phones.write_phones(sorted(missing))
+        self.phone_cohorts.update(row.cohort for row in enrolled)
 
     def find_next_index(self, indices: range, phones: PhoneLedger) -> int:
         """Other keys issue the indices outside `indices`."""

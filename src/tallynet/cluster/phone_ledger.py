@@ -44,9 +44,8 @@ class PhoneLedger:
         rows = self._select_rows("public_key = ? ORDER BY voter DESC LIMIT 1", public_key)
         return rows[0] if rows else None
 
-    def find_voter(self, index: int) -> PhoneRow | None:
-        rows = self._select_rows("voter = ?", index)
-        return rows[0] if rows else None
+    def list_phones(self, first_index: int, stop_index: int) -> list[PhoneRow]:
+        return self._select_rows("voter >= ? AND voter < ?", first_index, stop_index)
 
     def find_last_index(self, indices: range) -> int:
         """Return the highest of `indices` that has a row, or -1."""

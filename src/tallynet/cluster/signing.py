@@ -101,7 +101,7 @@ def sign_removals(
             if index in ambiguous_indices:
                 raise OperatorError(describe_duplicate_index(index))
         ledger.removed_indices.update(indices)
-        phones = filter(None, map(signer.phones.find_voter, indices))
+        phones = (row for index in indices for row in signer.phones.list_phones(index, index + 1))
         keys = {row.voter: row.public_key for row in phones}
     keys |= {member.index: member.public_key for member in ledger.joins}
     removals = (

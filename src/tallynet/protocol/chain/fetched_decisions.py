@@ -4,10 +4,13 @@ They follow this peer's chain, and their changes are signed. They are no part of
 is served, confirmed or derived from them until a source shows that its own chain ends with one.
 """
 
+from functools import reduce
+
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.records.decision import Decision, Position
+from tallynet.protocol.records.keyring import Keyring
 
 
 class FetchedDecisions:
@@ -20,6 +23,7 @@ class FetchedDecisions:
                 break
             self.decisions.append(decision)
         self._unsaved_height = self.next_height
+        self.keyring = self._compute_keyring()  # that of `next_height`
 
     @property
     def next_height(self) -> int:
@@ -35,6 +39,7 @@ class FetchedDecisions:
     def append_decision(self, decision: Decision) -> None:
         decision.check_position(self._next_position)
         self.decisions.append(decision)
+        self.keyring = self.keyring.apply_decision(decision)
 
     def save_decisions(self) -> None:
         unsaved = self.decisions[max(0, self._unsaved_height - self._history.height) :]
@@ -46,6 +51,7 @@ class FetchedDecisions:
 
     def discard_decisions(self) -> None:
         self.decisions, self._unsaved_height = [], self._history.height
+        self.keyring = self._compute_keyring()
         self._disk.discard_rows(Table.FETCHED_DECISION, self._history.height)
 
     def handle_new_height(self) -> None:
@@ -55,6 +61,10 @@ class FetchedDecisions:
         self.decisions = [item for item in self.decisions if item.height >= epoch.height]
         if self.decisions and self.decisions[0].previous_hash != epoch.previous_hash:
             self.discard_decisions()
+        self.keyring = self._compute_keyring()
+
+    def _compute_keyring(self) -> Keyring:
+        return reduce(Keyring.apply_decision, self.decisions, self._history.keyring)
 
     @property
     def _next_position(self) -> Position:

@@ -3,10 +3,13 @@
 import asyncio
 import time
 from collections.abc import Callable
-from typing import TypeVar
+from typing import TypeVar, cast
+
+import msgspec
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision, Final
+from tallynet.protocol.records.registry import Registry
 from tallynet.runtime.api.bodies import (
     Attendance,
     CohortAttendance,
@@ -26,7 +29,7 @@ DEFAULT_ATTENDANCE_TIMEOUT_SECONDS = 5.0
 DEFAULT_VERSIONS_TIMEOUT_SECONDS = 30.0  # the poll waits for each silent peer
 _POLL_SECONDS = 0.5
 # Between two steps, the peer handles its other events.
-_DECISIONS_PER_STEP = 64
+_DECISIONS_PER_STEP = 16
 _MEMBERS_PER_STEP = 500
 
 _Reply = TypeVar("_Reply")
@@ -39,7 +42,7 @@ class FleetRoutes:
         self._requests = driver.requests
         # An index of the decisions below `_next_height`, built by the first request for members.
         self._next_height = BOOTSTRAP_HEIGHT
-        self._first_rounds: dict[int, int] = {}  # by peer that has joined
+        self._joined_peers: dict[int, PeerSet] = {}  # by the first round in which they could vote
         self._last_voters: dict[int, PeerSet] = {}  # by round: the peers with no later vote
 
     def list_routes(self) -> list[Route]:
@@ -59,7 +62,7 @@ class FleetRoutes:
         )
         for encoded in filter(None, unconfirmed):
             self._index_joins(Decision.decode_record(encoded))
-        members = self._peer.registry.members  # a decision between two steps does not change it
+        registry = self._peer.registry  # a decision between two steps does not change it
         leaving = sorted(self._peer.keyring.accepted_removals)
         removed = sorted(self._peer.registry.removed)
         orders, unrevoked = self._peer.keyring.orders, set(self._peer.keyring.enrollment_orders)
@@ -68,28 +71,18 @@ class FleetRoutes:
             for order in orders
             if order.action == "enroll"
         ]
-        last_rounds: dict[int, int] = {}
-        for number, peers in self._last_voters.items():
-            last_rounds |= dict.fromkeys(peers, number)
-        entries = []
-        for count, (index, member) in enumerate(members.items(), start=1):
-            entries.append(
-                MemberEntry(
-                    index=index,
-                    host=member.host,
-                    port=member.port,
-                    cohort=member.cohort,
-                    outbound_only=not member.accepts_inbound,
-                    intermittent=member.is_intermittent,
-                    first_round=self._first_rounds.get(index, 1),
-                    last_round=last_rounds.get(index),
-                )
-            )
-            if count % _MEMBERS_PER_STEP == 0:
+        first_rounds, last_rounds = dict(self._joined_peers), self._last_voters
+        entries = bytearray()
+        for start in range(0, registry.indices.index_limit, _MEMBERS_PER_STEP):
+            if peers := PeerSet.from_range(start, start + _MEMBERS_PER_STEP) & registry.indices:
+                page = _list_entries(registry, peers, first_rounds, last_rounds)
+                entries += b"," + msgspec.json.encode(page)[1:-1]
                 await asyncio.sleep(0)
-        height = status.undecided_height
+        entries[:1], height = b"[", status.undecided_height
+        entries += b"]"
+        members = cast(list[MemberEntry], msgspec.Raw(entries))  # 130 MB for 1,000,000 phones
         return build_json_response(
-            MemberList(status.last_final_round, entries, height, leaving, removed, keys)
+            MemberList(status.last_final_round, members, height, leaving, removed, keys)
         )
 
     async def get_attendance(self, request: Request) -> Response:
@@ -101,9 +94,9 @@ class FleetRoutes:
             name: CohortAttendance(
                 registered_count=len(indices),
                 vote_count=len(indices & reply.admitted),
-                not_voted=list(indices - reply.admitted - reply.unreachable),
+                not_voted=(indices - reply.admitted - reply.unreachable).build_array().tolist(),
                 unreachable=list(indices & reply.unreachable),
-                not_confirmed=list(indices & unconfirmed),
+                not_confirmed=(indices & unconfirmed).build_array().tolist(),
             )
             for name, indices in self._peer.registry.cohorts.items()
         }
@@ -137,7 +130,8 @@ class FleetRoutes:
 
     def _index_joins(self, decision: Decision) -> None:
         next_round = decision.compute_next_position().round_number
-        self._first_rounds |= dict.fromkeys(decision.joined_peers, next_round)
+        if peers := decision.joined_peers:
+            self._joined_peers[next_round] = self._joined_peers.get(next_round, NO_PEERS) | peers
 
     def _index_decisions(self) -> bool:
         """Read the next decisions. Return whether there may be more."""
@@ -159,3 +153,28 @@ class FleetRoutes:
                     self._last_voters[number] = peers
                     later_voters |= peers
         return self._next_height == stop_height
+
+
+def _list_entries(
+    registry: Registry,
+    peers: PeerSet,
+    joined_peers: dict[int, PeerSet],
+    last_voters: dict[int, PeerSet],
+) -> list[MemberEntry]:
+    first_rounds, last_rounds = (
+        {index: number for number, indices in sets.items() for index in indices & peers}
+        for sets in (joined_peers, last_voters)
+    )
+    return [
+        MemberEntry(
+            index=member.index,
+            host=member.host,
+            port=member.port,
+            cohort=member.cohort,
+            outbound_only=not member.accepts_inbound,
+            intermittent=member.is_intermittent,
+            first_round=first_rounds.get(member.index, 1),
+            last_round=last_rounds.get(member.index),
+        )
+        for member in map(registry.members.__getitem__, peers)
+    ]

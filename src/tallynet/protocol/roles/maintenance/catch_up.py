@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable
-from functools import reduce
 from random import Random
 
 from tallynet.protocol.chain.fetched_decisions import FetchedDecisions
@@ -23,7 +22,6 @@ from tallynet.protocol.messages.history import (
 )
 from tallynet.protocol.placement.placement import estimate_upload_seconds
 from tallynet.protocol.records.decision import Decision, Final
-from tallynet.protocol.records.keyring import Keyring
 
 CHANGES_PER_PAGE = 1_000  # joins and removals; a page ends with the decision that reaches it
 SECONDS_PER_CHANGE = 0.001  # to send a certificate at 1 Mbit/s
@@ -124,8 +122,7 @@ class CatchUp:
         for decision in received:
             if decision.height == fetched.next_height + len(decisions):
                 decisions.append(decision)
-        keyring = reduce(Keyring.apply_decision, fetched.decisions, self._history.keyring)
-        return list_claims(keyring, decisions)
+        return list_claims(fetched.keyring, decisions)
 
     def handle_page(self, sender: int, page: HistoryPage) -> None:
         if sender not in self._requested_sources:
