@@ -108,8 +108,9 @@ def take_vote_of_later_round(original, requests, round_number, *arguments):
     return original(requests, round_number, *arguments)
 
 
-def ignore_cohort_minimum(original, registry, participants, settings):
-    return original(registry, participants, Altered(settings, cohort_minimum_percent=0))
+def ignore_cohort_minimum(original, registry, vote_count, count_cohort_votes, settings):
+    altered = Altered(settings, cohort_minimum_percent=0)
+    return original(registry, vote_count, count_cohort_votes, altered)
 
 
 def ignore_undetected_rollback(_, member_count, restarted_count=0, rollback_tolerance=1):

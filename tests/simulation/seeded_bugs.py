@@ -172,7 +172,7 @@ SEEDED_BUGS = {
     ),
     "cohort_minimum_is_ignored": SeededBug(
         {"quorum"},
-        [FaultPoint(Registry, "find_shortfall", mistakes.ignore_cohort_minimum)],
+        [FaultPoint(Registry, "describe_shortfall", mistakes.ignore_cohort_minimum)],
         lambda scenario: has_cohort_minimum(scenario) and has_late_votes(scenario),
     ),
     "half_of_the_members_is_a_majority": SeededBug(

@@ -297,9 +297,10 @@ def _intersect_chunks(left: _Chunks, right: _Chunks) -> _Chunks:
 
 def _subtract_chunks(left: _Chunks, right: _Chunks) -> _Chunks:
     difference = left.copy()
-    for number, common in _intersect_chunks(left, right).items():
-        if bits := left[number] ^ common:
-            difference[number] = bits
+    for number in left.keys() & right.keys():
+        bits, other = left[number], right[number]
+        if bits is not other and (remaining := bits ^ bits & other):
+            difference[number] = remaining
         else:
             del difference[number]
     return difference

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from typing import Any
 
-from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.coordination.cell_routing import CellRouting
@@ -72,6 +71,7 @@ from tallynet.protocol.messages.reports import (
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.handover import HandoverEvidence
+from tallynet.protocol.records.vote_counter import VoteCounter
 from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
 from tallynet.protocol.replication.ballots import Ballots
 from tallynet.protocol.replication.election import Election
@@ -364,9 +364,9 @@ class Attempt:
         return self._services.freshness.describe_disk(self.epoch)
 
     @property
-    def reported_voters(self) -> PeerSet:
-        """The registered voters that are listed, or reported to this peer as a proposer."""
-        return self._proposer.supervisor.admitted & self.epoch.registry.indices
+    def reported_votes(self) -> VoteCounter:
+        """Of the voters that are listed, or reported to this peer as a proposer."""
+        return self._proposer.supervisor.counter
 
     def explain_quorum(self) -> str:
         return self._proposer.describer.explain_quorum(

@@ -2,16 +2,15 @@
 
 from msgspec.structs import replace
 
-from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import (
     Progress,
     describe_missing_quorum,
-    needs_always_on_votes,
 )
 from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.records.vote_counter import VoteCounter
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 
@@ -36,15 +35,15 @@ def diagnose_round(
 ) -> tuple[Cause, Progress]:
     """The heartbeats take precedence over the proposer's report, which outlives its sender."""
     report = None if attempt is None else attempt.round_status
-    voters = NO_PEERS if attempt is None else attempt.reported_voters
+    votes = VoteCounter(registry, settings) if attempt is None else attempt.reported_votes
     vote_count = 0 if attempt is None else _count_known_votes(attempt)
     reachable_count = heartbeats.reachable_count
     decision_quorum = registry.compute_decision_quorum(settings)
     cause: Cause = "waiting_for_votes"
-    if report is not None and report.progress.vote_count >= len(voters):
+    if report is not None and report.progress.vote_count >= votes.vote_count:
         lacks_always_on = report.progress.needs_always_on_votes
     else:
-        lacks_always_on = needs_always_on_votes(voters, registry, settings)
+        lacks_always_on = votes.needs_always_on_votes
     if len(registry.acceptors) < registry.compute_target(settings) and not lacks_always_on:
         cause = "waiting_for_intermittent_peers"
     if is_write_stalled:
@@ -75,7 +74,7 @@ def diagnose_round(
         )
     elif report is None:
         reason = "the round is waiting for votes"
-        if not voters:
+        if not votes.vote_count:
             reason += "; no count has reached this peer"
     else:
         cause = "deciding" if report.is_sealed else cause
@@ -85,7 +84,7 @@ def diagnose_round(
         return _diagnose_report(progress, cause, reachable_count, decision_quorum)
     quorum, missing = registry.compute_quorum(settings), tuple(heartbeats.first_unreachable_peers)
     progress = Progress(vote_count, quorum, reachable_count, reason, unreachable=missing)
-    if voters and cause == "waiting_for_votes":
+    if votes.vote_count and cause == "waiting_for_votes":
         progress = replace(progress, needs_always_on_votes=lacks_always_on)
     if (participants := finality.unconfirmed_participants) is not None:
         progress = replace(
@@ -101,7 +100,7 @@ def diagnose_round(
 def _count_known_votes(attempt: Attempt) -> int:
     announced_count = attempt.round_status.progress.vote_count if attempt.round_status else 0
     own_count = int(attempt.voter.admitted_id is not None)
-    return max(announced_count, len(attempt.reported_voters), own_count)
+    return max(announced_count, attempt.reported_votes.vote_count, own_count)
 
 
 def _diagnose_report(

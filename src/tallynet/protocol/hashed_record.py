@@ -32,6 +32,10 @@ class HashedRecord(Struct, frozen=True, dict=True):
         return msgspec.msgpack.encode(self, enc_hook=PeerSet.encode_compact)
 
     def compute_hash(self) -> bytes:
+        return self._hash
+
+    @cached_property
+    def _hash(self) -> bytes:
         return hashlib.sha256(self.encoded).digest()
 
     def __reduce__(self) -> tuple[Any, ...]:

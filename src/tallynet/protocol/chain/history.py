@@ -4,9 +4,10 @@ import bisect
 from array import array
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from functools import cached_property, lru_cache, partial
+from functools import cached_property, lru_cache, partial, reduce
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.ledger_snapshots import LedgerSnapshots
 from tallynet.protocol.chain.reachability import RecentReachability
 from tallynet.protocol.chain.recent_changes import RecentChanges
 from tallynet.protocol.chain.registries import Registries
@@ -29,7 +30,7 @@ from tallynet.protocol.records.decision import (
     Position,
 )
 from tallynet.protocol.records.keyring import Keyring
-from tallynet.protocol.records.ledger import Ledger, apply_decision, compute_ledger
+from tallynet.protocol.records.ledger import Ledger, apply_decision
 from tallynet.protocol.records.registry import Registry
 
 CHAIN_TAG_BYTES = 4  # two chains have the same tag at one height in 4 billion
@@ -125,6 +126,7 @@ class History:
         self._reachability = RecentReachability(absence_seconds)
         self.get_decision = lru_cache(maxsize=CACHED_DECISION_COUNT)(self._load_decision)
         self._last_hash = genesis.compute_digest()
+        self._snapshots = LedgerSnapshots(self.get_decision)
         self._registries = Registries(genesis, disk, self.get_decision)
         self._index_stored_decisions(is_start=True)
         self._registries.restore_rows()
@@ -168,6 +170,12 @@ class History:
         first_height = self.list_heights(round_number).start
         attempt_height = self._attempt_heights[bisect.bisect(self._attempt_heights, height) - 1]
         return range(first_height, max(first_height, attempt_height))
+
+    def list_abort_heights(self, round_number: int) -> list[int]:
+        """Return the heights of the round's `Abort` decisions."""
+        heights, starts = self.list_heights(round_number), self._attempt_heights
+        first, stop = bisect.bisect(starts, heights.start), bisect.bisect(starts, heights.stop)
+        return [start - 1 for start in starts[first:stop]]
 
     def list_batch_heights(self, round_number: int) -> list[int]:
         """Return the heights whose closed sets the round's ledger has outside its sum."""
@@ -307,13 +315,14 @@ class History:
     def _compute_ledger(self, round_number: int, height: int) -> Ledger:
         if height == self.height:
             return self._ledger
-        heights = range(self.list_heights(round_number).start, height)
-        return compute_ledger(round_number, map(self.get_decision, heights))
+        first_height = self.list_heights(round_number).start
+        return self._snapshots.compute_ledger(round_number, first_height, height)
 
     def _compute_final_ledger(self, round_number: int, sum_height: int) -> Ledger:
-        heights = self.list_heights(round_number)
-        later_heights = [sum_height] if sum_height >= heights.stop else []
-        return compute_ledger(round_number, map(self.get_decision, [*heights, *later_heights]))
+        last_height = self.get_last_height(round_number)
+        heights = [last_height, sum_height] if sum_height > last_height else [last_height]
+        ledger = self._compute_ledger(round_number, last_height)
+        return reduce(apply_decision, map(self.get_decision, heights), ledger)
 
     def find_reset_height(self, round_number: int, height: int) -> int:
         """Return `Epoch.reset_height` of `height`, which is one of that round."""
@@ -349,8 +358,10 @@ class History:
         if isinstance(decision.outcome, Abort | Checkpoint):
             self._continued_rounds.append(decision.round_number)
             self._ledger = apply_decision(self._ledger, decision)
+            self._snapshots.add_ledger(decision.height + 1, self._ledger)
         else:
             self._ledger = Ledger(decision.round_number + 1)
+            self._snapshots.discard_rounds(decision.round_number + 1)
         if isinstance(decision.outcome, Abort):
             self._attempt_heights.append(decision.height + 1)
         self._sum_heights |= {item.round_number: decision.height for item in decision.stored}

@@ -30,7 +30,7 @@ def build_final_record(history: History, round_number: int) -> RoundRecord:
         attempt=decision.attempt,
         aborted_attempts=_list_aborted_attempts(history, round_number),
         registered_count=len(epoch.registry.members),
-        participants=list(final.participants),
+        participants=final.participants.build_array().tolist(),
         labels_digest=final.labels_digest.hex(),
         tally_digest=final.tally_digest.hex(),
         count_exponents_digest=final.count_exponents_digest.hex() or None,
@@ -104,7 +104,7 @@ def _find_previous_decision_time(history: History, round_number: int) -> float |
 
 
 def _list_aborted_attempts(history: History, round_number: int) -> list[AbortedAttempt]:
-    decisions = map(history.get_decision, history.list_heights(round_number)[:-1])
+    decisions = map(history.get_decision, history.list_abort_heights(round_number))
     return [
         AbortedAttempt(decision.attempt, decision.outcome.reason)
         for decision in decisions

@@ -6,8 +6,13 @@ Each is one kind of wait, which all components share. docs/protocol.md lists the
 import itertools
 from dataclasses import dataclass
 
+from tallynet.consensus.peer_set import PeerSet
+
 # Noticing a failure may take this share of the time that a wait has already lasted.
 PING_BACKOFF_SHARE = 1 / 30
+# A set that changes with each visit is sent whole, so its rate is limited in bytes: each 8 s for
+# 1,000,000 phones. The bitmaps of up to 32,000 indices are exempt.
+SET_BYTES_PER_SECOND, UNLIMITED_SET_BYTES = 16_000, 4_096
 
 # Every ordering that progress depends on.
 _ASCENDING_SEQUENCES = (
@@ -26,6 +31,11 @@ _ASCENDING_SEQUENCES = (
     # A silent subtree counts as reachable until its peers have had time to change parents.
     ("heartbeat_interval", "failover_timeout"),
 )
+
+
+def compute_set_interval(peers: PeerSet) -> float:
+    """Return the least time between two messages that repeat the changing set `peers`."""
+    return max(0, peers.byte_count - UNLIMITED_SET_BYTES) / SET_BYTES_PER_SECOND
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,6 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.registry import Registry
@@ -33,15 +32,6 @@ class Progress(Struct, frozen=True, omit_defaults=True):
     confirmation_count: int | None = None
     confirmation_quorum: int | None = None
     obstacle: Obstacle | None = None
-
-
-def needs_always_on_votes(admitted: PeerSet, registry: Registry, settings: Settings) -> bool:
-    """Test the quorum or, once `admitted` is one, the target. False without intermittent peers."""
-    if not (intermittent := registry.indices - registry.acceptors):
-        return False
-    if registry.find_shortfall(admitted, settings):
-        return bool(registry.find_shortfall(admitted | intermittent, settings))
-    return len((admitted & registry.indices) | intermittent) < registry.compute_target(settings)
 
 
 def describe_untrusted_quorum(responders: Responders, has_conflict: bool) -> str:

@@ -149,14 +149,22 @@ class Registry:
 
     def find_shortfall(self, participants: PeerSet, settings: Settings) -> str | None:
         """Return why `participants` cannot make a round final, or None if they can."""
-        vote_count, quorum = len(participants & self.indices), self.compute_quorum(settings)
-        if vote_count < quorum:
+        voters = participants & self.indices
+        return self.describe_shortfall(
+            len(voters), lambda cohort: len(voters & self.cohorts[cohort]), settings
+        )
+
+    def describe_shortfall(
+        self, vote_count: int, count_cohort_votes: Callable[[str], int], settings: Settings
+    ) -> str | None:
+        """Like `find_shortfall`, for the counts of the registered participants."""
+        if vote_count < (quorum := self.compute_quorum(settings)):
             peers = format_count(len(self.members), "peer")
             verb = "has" if vote_count == 1 else "have"
             return f"{vote_count:,} of {peers} {verb} voted; the quorum is {quorum:,}"
         for cohort, indices in self.cohorts.items() if settings.cohort_minimum_percent else ():
             minimum = compute_share(len(indices), settings.cohort_minimum_percent)
-            if (vote_count := len(participants & indices)) < minimum:
+            if (vote_count := count_cohort_votes(cohort)) < minimum:
                 votes = format_count(vote_count, "vote")
                 return f"cohort {cohort!r} has {votes}; its minimum is {minimum:,}"
         return None

@@ -22,6 +22,7 @@ from tallynet.protocol.chain.recent_removals import count_recent_removals
 from tallynet.protocol.chain.round_records import store_final_time
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.recent_members import RecentMembers
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import FreshnessReply
@@ -47,6 +48,8 @@ class Finality:
         self._decision: Decision | None = None  # the last one that has needed confirmations
         self.state = FINAL_STATE  # the fsynced part of `_written_state`
         self._written_state = FINAL_STATE
+        self._synced_count = self._written_count = 0  # of their `peers` in `confirming_peers`
+        self._recent = RecentMembers(disk, _KEY)
         self.required_count = 0
         self.confirming_peers = NO_PEERS  # the registry, and the phones that the round expires
         self.vote_quorum = 0  # of `unconfirmed_decision`, whatever joins or leaves after it
@@ -87,8 +90,7 @@ class Finality:
     def confirmation_count(self) -> int:
         if self.state.has_majority:
             return self.required_count
-        peers = self.state.peers & self.confirming_peers
-        return max(len(peers), self._reported_count or 0)
+        return max(self._synced_count, self._reported_count or 0)
 
     @property
     def is_caught_up(self) -> bool:
@@ -124,6 +126,8 @@ class Finality:
             registry = history.epoch.registry
             expired = self._decision.expired_phones & registry.expired
             self.confirming_peers = registry.indices | expired
+            self._synced_count = len(self.state.peers & self.confirming_peers)
+            self._written_count = len(self._written_state.peers & self.confirming_peers)
             self.required_count = self._compute_required_count()
             self.merge_state(ConfirmationState(self._own))
 
@@ -137,18 +141,22 @@ class Finality:
     def merge_state(self, other: ConfirmationState) -> None:
         if self._decision is None:
             return
-        state, registry = self._written_state | other, self._history.epoch.registry
-        if state.acceptors or len(state.peers & self.confirming_peers) >= self.required_count:
+        previous, registry = self._written_state, self._history.epoch.registry
+        added = NO_PEERS if previous.has_majority else other.peers - previous.peers
+        self._written_count += len(added & self.confirming_peers)
+        state = previous | ConfirmationState(added, other.acceptors, other.is_final)
+        if state.acceptors or self._written_count >= self.required_count:
             state |= ConfirmationState(acceptors=self._own & registry.acceptors)
         quorum = registry.compute_decision_quorum(self._settings)
         if len(state.acceptors & registry.acceptors) >= quorum:
             state = FINAL_STATE
-        if state != self._written_state:
+        if state != previous:
             self._written_state = state
             if state.is_final:
                 unix_time = self._clock.read_unix_time()
                 store_final_time(self._disk, self._decision.round_number, unix_time)
-            self._disk.write_row(_KEY, encode_value((self._decision.compute_hash(), state)))
+            if not self._recent.store_members(added, state.peers):
+                self._disk.write_row(_KEY, encode_value((self._decision.compute_hash(), state)))
             self._disk.call_after_sync(partial(self._handle_sync, self._decision, state))
 
     def _load_state(self, decision: Decision) -> None:
@@ -156,7 +164,8 @@ class Finality:
         if (row := self._disk.read_row(_KEY)) is not None:
             decision_hash, stored = decode_value(row, tuple[bytes, ConfirmationState])
             state = stored if decision_hash == decision.compute_hash() else state
-        self.state = self._written_state = state
+        self._recent = RecentMembers(self._disk, _KEY, decision.compute_hash())
+        self.state = self._written_state = state | ConfirmationState(self._recent.read_members())
 
     def _compute_required_count(self) -> int:
         """Count the removed peers that may only be cut off, up to the quorum of votes.
@@ -176,6 +185,7 @@ class Finality:
 
     def _handle_sync(self, decision: Decision, state: ConfirmationState) -> None:
         if decision is self._decision:
+            self._synced_count += len((state.peers - self.state.peers) & self.confirming_peers)
             self.state = state
             self._clock.schedule_check(self._clock.now)
             if state.is_final:

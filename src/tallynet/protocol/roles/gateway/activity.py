@@ -14,6 +14,8 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.recent_members import RecentMembers
+from tallynet.protocol.environment.timing import compute_set_interval
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.gateway import IdlePhones
 from tallynet.protocol.records.decision import Final
@@ -44,6 +46,7 @@ class PhoneActivity:
         self._reporter = ProposerReporter(environment, detector, history, IdlePhones)
         row = disk.read_row(_PROGRESS_KEY)
         self._first_round, self._height = decode_value(row, tuple[int, int]) if row else (0, 0)
+        self._rounds: dict[int, tuple[PeerSet, RecentMembers]] = {}  # the last two that changed
         self._idle = NO_PEERS
         self._idle_position = (0, 0)  # the last final round and the height of `_idle`
 
@@ -71,9 +74,8 @@ class PhoneActivity:
         if (position := (last_final_round, history.height)) != self._idle_position:
             self._idle_position, self._idle = position, self._find_idle_phones(last_final_round)
         timing = self._timing
-        self._reporter.report_phones(
-            self._idle, timing.retry_delay_seconds, timing.reminder_interval_seconds
-        )
+        interval = max(timing.retry_delay_seconds, compute_set_interval(self._idle))
+        self._reporter.report_phones(self._idle, interval, timing.reminder_interval_seconds)
 
     def _find_idle_phones(self, last_final_round: int) -> PeerSet:
         first_round = last_final_round - self._round_count + 1
@@ -83,7 +85,7 @@ class PhoneActivity:
         if any(item.expire_after_rounds < self._round_count for item in settings):
             return NO_PEERS  # rows of these rounds are deleted, or were never written
         self._disk.truncate_table(Table.ACTIVITY, first_round)
-        active = map(self._read_phones, range(first_round, last_final_round + 2))
+        active = (self._read_round(n)[0] for n in range(first_round, last_final_round + 2))
         return self._history.epoch.registry.phones - reduce(operator.or_, active)
 
     def _index_decisions(self) -> None:
@@ -98,13 +100,24 @@ class PhoneActivity:
         self._write_progress()
 
     def _add_phones(self, round_number: int, phones: PeerSet) -> None:
-        if phones and self._round_count and not phones <= (old := self._read_phones(round_number)):
-            self._disk.write_row(Key(Table.ACTIVITY, round_number), encode_value(old | phones))
-            self._idle -= phones
+        if not (phones and self._round_count):
+            return
+        if round_number not in self._rounds:
+            self._rounds = dict([*self._rounds.items()][-1:])
+            self._rounds[round_number] = self._read_round(round_number)
+        active, recent = self._rounds[round_number]
+        if added := phones - active:
+            active |= added
+            self._rounds[round_number] = (active, recent)
+            self._idle -= added
+            if not recent.store_members(added, active):
+                self._disk.write_row(Key(Table.ACTIVITY, round_number), encode_value(active))
 
-    def _read_phones(self, round_number: int) -> PeerSet:
-        row = self._disk.read_row(Key(Table.ACTIVITY, round_number))
-        return NO_PEERS if row is None else decode_value(row, PeerSet)
+    def _read_round(self, round_number: int) -> tuple[PeerSet, RecentMembers]:
+        row = self._disk.read_row(key := Key(Table.ACTIVITY, round_number))
+        base = NO_PEERS if row is None else decode_value(row, PeerSet)
+        recent = RecentMembers(self._disk, key)
+        return base | recent.read_members(), recent
 
     def _write_progress(self) -> None:
         self._disk.write_row(_PROGRESS_KEY, encode_value((self._first_round, self._height)))

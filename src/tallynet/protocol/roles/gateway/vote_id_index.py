@@ -5,7 +5,8 @@ phone asks for its own, so all ids of that closed set are kept: 20 bytes for eac
 Few phones ask about an older round than the indexed ones, so each such request reads the set.
 """
 
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
+from functools import partial
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.records.cell_log import Admissions
@@ -14,6 +15,9 @@ from tallynet.voter_protocol.statements import NO_VOTE_ID, VOTE_ID_BYTES, pad_vo
 
 INDEXED_ROUND_COUNT = 3  # of decided rounds; the open one is indexed too
 MAX_REPORTED_ID_COUNT = 4_096  # each is needed only until the request that has brought it is signed
+IDS_PER_BLOCK = 256  # unused indices cost no memory
+
+_Blocks = defaultdict[int, bytearray]
 
 
 class VoteIdIndex:
@@ -21,7 +25,7 @@ class VoteIdIndex:
         self._history = history
         self._states = states
         # By (round, attempt), since a ledger only grows within an attempt. Zeros are not loaded.
-        self._ids: dict[tuple[int, int], bytearray] = {}
+        self._ids: dict[tuple[int, int], _Blocks] = {}
         self._reported_ids: OrderedDict[tuple[int, int, int], bytes] = OrderedDict()
 
     @property
@@ -47,23 +51,25 @@ class VoteIdIndex:
         if round_number < self.first_round:
             admissions = self._fetch_admissions(round_number, voter)
             return None if admissions is None else pad_vote_id(admissions.get(voter, NO_VOTE_ID))
-        ids, position = self._get_ids(round_number, ledger.attempt), _locate_id(voter)
+        blocks = self._get_blocks(round_number, ledger.attempt)
+        ids, position = blocks[voter // IDS_PER_BLOCK], _locate_id(voter)
         if not any(ids[position]):
             if (admissions := self._fetch_admissions(round_number, voter)) is None:
                 return None
-            ids += bytes(max(0, _locate_id(max([voter, *admissions])).stop - len(ids)))
             for index, vote_id in admissions.items():
-                ids[_locate_id(index)] = pad_vote_id(vote_id)
+                blocks[index // IDS_PER_BLOCK][_locate_id(index)] = pad_vote_id(vote_id)
         return bytes(ids[position])
 
-    def _get_ids(self, round_number: int, attempt: int) -> bytearray:
+    def _get_blocks(self, round_number: int, attempt: int) -> _Blocks:
         if (round_number, attempt) not in self._ids:
             self._ids = {
                 key: ids
                 for key, ids in self._ids.items()
                 if self.first_round <= key[0] != round_number
             }
-        return self._ids.setdefault((round_number, attempt), bytearray())
+            create_block = partial(bytearray, IDS_PER_BLOCK * VOTE_ID_BYTES)
+            self._ids[round_number, attempt] = defaultdict(create_block)
+        return self._ids[round_number, attempt]
 
     def _fetch_admissions(self, round_number: int, voter: int) -> Admissions | None:
         """Return the votes that were listed with that of `voter`; none if they are lost."""
@@ -77,4 +83,5 @@ class VoteIdIndex:
 
 
 def _locate_id(voter: int) -> slice:
-    return slice(voter * VOTE_ID_BYTES, (voter + 1) * VOTE_ID_BYTES)
+    start = voter % IDS_PER_BLOCK * VOTE_ID_BYTES
+    return slice(start, start + VOTE_ID_BYTES)

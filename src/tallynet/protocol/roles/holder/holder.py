@@ -57,6 +57,7 @@ class Holder:
         self._disk = disk
         self._height = store.epoch.height
         self._cell = cell
+        self._unlisted = cell.voters - store.epoch.ledger.voters
         self._store = store
         self._runner = state.runner
         self._acceptor = acceptor
@@ -114,7 +115,7 @@ class Holder:
         if (request := self._resolve_request(message.request)) is None:
             return
         if isinstance(request, Accept):
-            check_entries(request.entries, self._cell.voters - self._store.epoch.ledger.voters)
+            check_entries(request.entries, self._unlisted)
         previous_log = self._acceptor.state.log
         self._store.save_fragments()  # they share the acceptor's fsync
         self._acceptor.handle_request(request, send_reply)

@@ -7,7 +7,7 @@ batch. Only the last votes of the cell are reported unasked, since the round wai
 from collections import defaultdict
 from collections.abc import Iterable
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.interface import Key, Table
@@ -34,6 +34,8 @@ class ReceiptReporter:
         self._height = store.epoch.height
         unlisted = cell.voters - store.epoch.ledger.voters
         self._awaited = unlisted - PeerSet.from_indices(voter for voter, _ in store.fragments)
+        self._awaited_count = len(self._awaited)
+        self._logged = NO_PEERS  # the voters of the last call of `discard_votes`
         self._absent = store.epoch.layout.absent
         self._unreported: dict[FragmentKey, None] = {}
         self._is_compact = True  # as last requested
@@ -41,18 +43,19 @@ class ReceiptReporter:
     @property
     def awaited_count(self) -> int:
         """The number of voters that are present, and of whose votes this holder knows nothing."""
-        return len(self._awaited - self._absent)
+        return self._awaited_count - len(self._awaited & self._absent)
 
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent = absent
 
     def add_fragments(self, fragments: list[Fragment]) -> None:
-        self._awaited -= PeerSet.from_indices(fragment.voter for fragment in fragments)
+        self._remove_awaited(PeerSet.from_indices(fragment.voter for fragment in fragments))
         for voter, vote_id, fragment_index, _ in fragments:
             self._unreported[voter, vote_id, fragment_index] = None
 
     def discard_votes(self, log: CellState) -> None:
-        self._awaited -= log.voters
+        self._remove_awaited(log.voters - self._logged)
+        self._logged = log.voters
         self._unreported = {key: None for key in self._unreported if key[0] not in log.admissions}
 
     def handle_request(self, sender: int, request: ReceiptRequest) -> None:
@@ -71,6 +74,11 @@ class ReceiptReporter:
         if is_due := bool(self._unreported) and self.awaited_count <= MAX_AWAITED_VOTE_COUNT:
             self._send_receipts(leader, list(self._unreported))
         return is_due
+
+    def _remove_awaited(self, voters: PeerSet) -> None:
+        if removed := voters & self._awaited:
+            self._awaited -= removed
+            self._awaited_count -= len(removed)
 
     def _send_receipts(self, leader: int, keys: Iterable[FragmentKey]) -> None:
         groups: dict[object, list[FragmentKey]] = defaultdict(list)

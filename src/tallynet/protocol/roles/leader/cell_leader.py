@@ -115,6 +115,7 @@ class CellLeader:
             router,
             len(self._presence.acceptors),
             epoch.settings.quorum_percent,
+            bool(epoch.layout.placement.phones),
             has_proposal,
         )
         self._uplinks: Uplinks = {}
@@ -339,7 +340,10 @@ class CellLeader:
         self._batch_time = self._clock.now
         self._clock.schedule_check(self._batch_time + interval)
         self._propose_entry(is_due=True)
-        self._presence.share_view(self._get_admitted_voters() | self._epoch.ledger.voters)
+        acceptors = self._presence.acceptors
+        self._presence.share_view(
+            (acceptors - self._unlisted) | (acceptors & self._get_admitted_voters())
+        )
         if pending:
             request = ReceiptRequest(self._epoch.height, pending, self._tracker.is_compact)
             for holder in self._cell.holders:
@@ -402,7 +406,8 @@ class CellLeader:
         batch = dict(sorted(vote for vote in durable if vote[0] not in proposed.admissions))
         is_complete = len(proposed.admissions) + len(batch) == self._unlisted_count
         pending = self._list_pending_voters()
-        missing = self._unlisted - proposed.voters - PeerSet.from_indices(batch)
+        missing = (self._presence.acceptors & self._unlisted) - proposed.voters
+        missing -= PeerSet.from_indices(batch)
         is_close = is_complete or self._closing.should_close(missing, pending, self._voting_time)
         if is_close or (batch and (is_due or not pending)):
             if is_close and not is_complete:

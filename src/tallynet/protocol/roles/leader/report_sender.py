@@ -25,9 +25,15 @@ class ReportSender:
         router: Router,
         acceptor_count: int,
         quorum_percent: int,
+        sends_increments: bool,
         has_proposal: Callable[[], bool],
     ) -> None:
-        """`acceptor_count` is that of the cell."""
+        """`acceptor_count` is that of the cell.
+
+        With `sends_increments`, a report of an open cell names only the new voters, except when a
+        retry is due. Its receiver unites them, and so a lost one only delays its count.
+        """
+        self._sends_increments = sends_increments
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._detector = detector
@@ -43,7 +49,10 @@ class ReportSender:
 
     def send_report(self, report: CellReport) -> None:
         """Send `report` at once if it has changed, and otherwise when a retry is due."""
-        is_changed, self.last_report = report != self.last_report, report
+        previous, self.last_report = self.last_report, report
+        is_changed, added = report != previous, report.admitted
+        if is_changed and previous and self._sends_increments and not report.closed_set_checksums:
+            added -= previous.admitted
         if is_changed:
             self._report_time = self._clock.now
         # The round waits for the proposer from the last vote until its proposal arrives.
@@ -56,8 +65,11 @@ class ReportSender:
             recipient = self._router.select_server(1, report.cells, report.skipped, wait_start)
             if rank == 0:
                 self.recipient = recipient
-            if recipient is not None and (self._request.is_due(recipient, rank) or is_changed):
-                self._router.send_report(recipient, report)
+            if recipient is None:
+                continue
+            if (is_due := self._request.is_due(recipient, rank)) or is_changed:
+                message = report if is_due else replace(report, admitted=added)
+                self._router.send_report(recipient, message)
                 if is_awaited and is_changed:
                     self._outbox.send_trailer(recipient)
 

@@ -21,6 +21,7 @@ from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.timing import compute_set_interval
 from tallynet.protocol.messages.history import ConfirmationReply, ConfirmationRequest
 from tallynet.protocol.records.confirmations import EMPTY_STATE, ConfirmationState
 from tallynet.protocol.replication.finality import Finality
@@ -110,6 +111,8 @@ class ConfirmationExchange:
         if parent.session != session:  # it may have lost the request, or its disk
             parent = self._parents[peer] = _Parent(session, send_time=parent.send_time)
         if parent.state.is_final:
+            return
+        if not self._clock.check_deadline(parent.send_time + compute_set_interval(state.peers)):
             return
         delay = repeat_delay = self._compute_repeat_delay()
         if state | (expected := parent.state | parent.sent_state) != expected:

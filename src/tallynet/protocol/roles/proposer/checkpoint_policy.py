@@ -95,8 +95,7 @@ class CheckpointPolicy:
         epoch, supervisor = self._epoch, self._supervisor
         if self._clock.now < self._start_time + self._timing.checkpoint_delay_seconds:
             return False
-        vote_count = len(supervisor.admitted - epoch.ledger.voters)
-        is_full = vote_count >= MAX_CELL_VOTE_COUNT * len(epoch.layout.cells)
+        is_full = supervisor.height_vote_count >= MAX_CELL_VOTE_COUNT * len(epoch.layout.cells)
         return is_full and not supervisor.has_enough_votes
 
     def _has_waiting_phones(self) -> bool:

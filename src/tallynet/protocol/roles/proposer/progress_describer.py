@@ -13,7 +13,6 @@ from tallynet.protocol.records.progress import (
     Progress,
     describe_missing_quorum,
     describe_untrusted_quorum,
-    needs_always_on_votes,
 )
 from tallynet.protocol.roles.proposer.quorum_estimator import QuorumEstimator
 from tallynet.protocol.roles.proposer.supervisor import Phase, Supervisor
@@ -114,8 +113,7 @@ class ProgressDescriber:
             reachable_count,
             reason,
             *times,
-            not supervisor.has_enough_votes
-            and needs_always_on_votes(supervisor.admitted, self._epoch.registry, self._settings),
+            not supervisor.has_enough_votes and supervisor.counter.needs_always_on_votes,
             obstacle=obstacle,
         )
 

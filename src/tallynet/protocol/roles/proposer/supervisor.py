@@ -18,6 +18,7 @@ from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import combine_checksums
 from tallynet.protocol.records.decision import Abort, AbortCause, Checkpoint, Final
 from tallynet.protocol.records.uplinks import Uplinks
+from tallynet.protocol.records.vote_counter import VoteCounter
 from tallynet.protocol.roles.proposer.blocked_leaders import BlockedLeaders
 from tallynet.protocol.roles.proposer.loss_reports import LossKind, LossReports
 from tallynet.protocol.roles.proposer.participation_target import ParticipationTarget
@@ -66,6 +67,8 @@ class Supervisor:
         self._tally_timeout_seconds = tally_timeout_seconds
         self._detector = detector
         self.report = CellReport(self._epoch.height)  # all that have arrived, merged
+        self.counter = VoteCounter(registry, self._settings, self._epoch.ledger.voters)
+        self.height_vote_count = 0  # of `report.admitted`
         self.phase = Phase.IDLE
         self._checkpoint_time = math.inf  # since when the cells are closing for one
         self._adoption_deadline = -math.inf  # for the decision of the proposer that has closed them
@@ -78,12 +81,12 @@ class Supervisor:
     @property
     def admitted(self) -> PeerSet:
         """The listed voters, removed ones included, and those that the cells have admitted."""
-        return self._epoch.ledger.voters | self.report.admitted
+        return self.counter.voters
 
     @property
     def vote_count(self) -> int:
         """A removed voter counts for no quorum and no target."""
-        return len(self.admitted & self._epoch.registry.indices)
+        return self.counter.vote_count
 
     @property
     def unreachable(self) -> PeerSet:
@@ -181,6 +184,8 @@ class Supervisor:
         return len(self.reachable) - self.returned_count >= self._quorum
 
     def handle_report(self, report: CellReport) -> None:
+        self.height_vote_count += len(added := report.admitted - self.report.admitted)
+        self.counter.add_voters(added)
         self.report = merge_reports(self._epoch.layout, self.report, report)
         self.blocked_leaders.add_report(report)
         self.store_quorum_time(report.quorum_time)
@@ -363,4 +368,4 @@ class Supervisor:
             self._enter_phase(Phase.FORCED)
 
     def find_shortfall(self) -> str | None:
-        return self._epoch.registry.find_shortfall(self.admitted, self._settings)
+        return self.counter.find_shortfall()

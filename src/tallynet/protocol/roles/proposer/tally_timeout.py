@@ -11,7 +11,8 @@ def describe_tally_timeout(seconds: float) -> str:
 
 def compute_tally_timeout(timing: Timing, history: History) -> float:
     """It doubles whenever it has aborted an attempt of the round: the links may just be slow."""
-    outcomes = (history.get_decision(height).outcome for height in history.epoch.aborted_heights)
+    heights = history.list_abort_heights(history.epoch.round_number)
+    outcomes = (history.get_decision(height).outcome for height in heights)
     abort_count = sum(
         isinstance(outcome, Abort) and outcome.cause is AbortCause.TALLY_TIMEOUT
         for outcome in outcomes

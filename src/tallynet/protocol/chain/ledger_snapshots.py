@@ -1,0 +1,38 @@
+"""The ledgers of recent heights. A round with many phones has hundreds of checkpoints to replay."""
+
+from collections.abc import Callable
+from functools import reduce
+
+from tallynet.protocol.records.decision import Decision
+from tallynet.protocol.records.ledger import Ledger, apply_decision, compute_ledger
+
+HEIGHTS_PER_SNAPSHOT = 16  # as many of the newest heights all have one
+ROUND_COUNT = 4  # the open one, and those whose phones still confirm and ask for their vote ids
+
+
+class LedgerSnapshots:
+    def __init__(self, get_decision: Callable[[int], Decision]) -> None:
+        self._get_decision = get_decision
+        self._ledgers: dict[int, Ledger] = {}  # by height, ascending: that before its decision
+
+    def add_ledger(self, height: int, ledger: Ledger) -> None:
+        """`ledger` follows an abort or a checkpoint."""
+        ledgers = self._ledgers
+        ledgers[height] = ledger
+        if height % HEIGHTS_PER_SNAPSHOT:
+            ledgers.pop(height - HEIGHTS_PER_SNAPSHOT, None)
+
+    def discard_rounds(self, open_round: int) -> None:
+        items = self._ledgers.items()
+        self._ledgers = {
+            h: item for h, item in items if item.round_number > open_round - ROUND_COUNT
+        }
+
+    def compute_ledger(self, round_number: int, first_height: int, height: int) -> Ledger:
+        """Return that before the decision of `height`. The round began at `first_height`."""
+        starts = (h for h in range(height, first_height, -1) if h in self._ledgers)
+        start = next(starts, first_height)
+        decisions = map(self._get_decision, range(start, height))
+        if start == first_height:
+            return compute_ledger(round_number, decisions)
+        return reduce(apply_decision, decisions, self._ledgers[start])

@@ -1,0 +1,151 @@
+"""A server's work for one phone does not grow with the fleet, or with the votes so far.
+
+The tests count the chunks of peer sets that are computed, and the decisions that are read.
+"""
+
+from collections import Counter
+
+import pytest
+
+from tallynet.consensus import peer_set
+from tallynet.consensus.peer_set import CHUNK_BITS, PeerSet
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.ledger_snapshots import HEIGHTS_PER_SNAPSHOT
+from tallynet.protocol.environment import recent_members
+from tallynet.protocol.messages.reports import CellReport
+from tallynet.protocol.records.phone_changes import PhoneBatch
+from tallynet.simulation.server_lists import derive_simulated_key
+from tests.gateway.simulated import Fleet
+from tests.simulation.support import start_peers
+
+PHONE_COUNT, CHUNK_COUNT = 480, 120  # as many chunks as 1,000,000 phones have
+REQUEST_COUNT = 20
+
+
+def count_unshared_chunks(left, right):
+    return sum(left[number] is not right[number] for number in left.keys() & right.keys())
+
+
+@pytest.fixture
+def work(monkeypatch):
+    counts = Counter()
+
+    def count_calls(owner, name, unit, compute_cost):
+        function = getattr(owner, name)
+
+        def call_function(*arguments):
+            counts[unit] += compute_cost(*arguments)
+            return function(*arguments)
+
+        monkeypatch.setattr(owner, name, call_function)
+
+    for name in ("_unite_chunks", "_subtract_chunks"):
+        count_calls(peer_set, name, "chunks", count_unshared_chunks)
+    count_calls(peer_set, "_intersect_chunks", "chunks", lambda a, b: min(len(a), len(b)))
+    count_calls(peer_set, "_is_subset", "chunks", lambda left, _: len(left))
+    for name in ("_list_chunks", "build_array", "build_mask"):
+        count_calls(PeerSet, name, "chunks", lambda peers, *_: len(peers._high))
+    count_calls(
+        PeerSet, "__len__", "chunks", lambda p: 0 if hasattr(p, "_high_count") else len(p._high)
+    )
+    count_calls(History, "read_decision", "decisions", lambda *_: 1)
+    return counts
+
+
+def import_phones(fleet, indices):
+    process = fleet.simulation.nodes[0].process
+    keys = b"".join(derive_simulated_key(index).public_key for index in indices)
+    batch = fleet.simulation.sign_change(PhoneBatch(indices.start, keys))
+    process.add_event("phones", process.peer.requests.submit_phone_batch, batch)
+    fleet.wait_until(lambda: indices.start in process.peer.registry.members)
+
+
+def create_fleet(chunk_count):
+    """Each chunk has some phones. Consecutive ones of `Fleet.phones` are in different chunks."""
+    fleet, size = Fleet(server_count=3, phone_count=0), PHONE_COUNT // chunk_count
+    starts = range(CHUNK_BITS, (chunk_count + 1) * CHUNK_BITS, CHUNK_BITS)
+    for start in starts:
+        import_phones(fleet, range(start, start + size))
+    fleet.phones = [fleet.create_phone(start + i) for i in range(size) for start in starts]
+    fleet.advance_time(3)
+    return fleet
+
+
+def measure_work(work, action):
+    work.clear()
+    action()
+    return Counter(work)
+
+
+def measure_phases(work, chunk_count):
+    """Return the work of the requests that come late in the round, one after the other."""
+    fleet = create_fleet(chunk_count)
+    phones = fleet.phones
+
+    def send_each(send_requests, first):
+        for start in range(first, first + REQUEST_COUNT):
+            send_requests(phones[start : start + 1], 1)
+
+    def read_statuses():
+        for _ in range(REQUEST_COUNT):
+            fleet.get_peer(0).requests.get_status()
+            fleet.advance_time(0.5)
+
+    fleet.submit_votes(phones[:120], 1)
+    import_phones(fleet, range(100, 101))
+    fleet.submit_votes(phones[120:240], 1)
+    fleet.advance_time(20)
+    phases = {"votes": measure_work(work, lambda: send_each(fleet.submit_votes, 240))}
+    phases["statuses"] = measure_work(work, read_statuses)
+    fleet.submit_votes(phones[260:300], 1)
+    fleet.wait_for_decision(1)
+    fleet.confirm_result(phones[:130] + phones[299:300], 1)
+    fleet.advance_time(60)
+    phases["confirmations"] = measure_work(work, lambda: send_each(fleet.confirm_result, 130))
+    return phases
+
+
+def test_no_visit_and_no_status_makes_a_pass_over_the_fleet(work):
+    """Only the repetition of a report or of the confirmations does, every few seconds."""
+    small, large = measure_phases(work, 1), measure_phases(work, CHUNK_COUNT)
+    for phase, counts in large.items():
+        assert counts["chunks"] - small[phase]["chunks"] < REQUEST_COUNT * CHUNK_COUNT, phase
+        assert not counts["decisions"], phase
+
+
+def test_ledger_of_an_earlier_height_replays_few_decisions(work):
+    fleet = create_fleet(CHUNK_COUNT)
+    history = fleet.get_peer(0)._history
+    assert history.height > CHUNK_COUNT
+    for height in range(2, history.height):
+        work.clear()
+        epoch = history.build_epoch(height)
+        assert epoch.ledger.round_number == 1 and len(epoch.registry.phones) == 4 * (height - 2)
+        assert work["decisions"] <= HEIGHTS_PER_SNAPSHOT + 1
+
+
+def test_round_ends_although_reports_with_new_voters_were_lost():
+    fleet = create_fleet(4)
+    fleet.submit_votes(fleet.phones[:200], 1)
+    fleet.simulation.network.lost_types.add(CellReport)
+    fleet.submit_votes(fleet.phones[200:280], 1)
+    fleet.simulation.network.lost_types.clear()
+    fleet.submit_votes(fleet.phones[280:300], 1)
+    fleet.wait_for_decision(1)
+    assert fleet.get_peer(0)._history.get_ledger(1).voters == PeerSet.from_indices(
+        phone.index for phone in fleet.phones[:300]
+    )
+
+
+def test_confirmations_beside_a_large_set_survive_a_restart_of_all_servers(monkeypatch):
+    monkeypatch.setattr(recent_members, "MAX_RECENT_COUNT", 30)
+    fleet = create_fleet(4)
+    fleet.submit_votes(fleet.phones, 1)
+    fleet.wait_for_decision(1)
+    for start in range(0, 100, 10):
+        fleet.confirm_result(fleet.phones[start : start + 10], 1)
+        fleet.simulation.stop_peers(fleet.servers)
+        start_peers(fleet.simulation, fleet.servers)
+        fleet.advance_time(5)
+        progress = fleet.get_peer(0).requests.get_status().progress
+        assert progress.confirmation_count == len(fleet.servers) + start + 10
