@@ -63,7 +63,7 @@ class KeyIndex:
     def __init__(self) -> None:
         self.key_count = 0
         self._unnamed: defaultdict[int, IntervalSet] = defaultdict(IntervalSet)
-        self._name_hashes: defaultdict[int, dict[int, array[int]]] = defaultdict(dict)
+        self._name_hashes: defaultdict[int, dict[int, set[int]]] = defaultdict(dict)
 
     def has_key(self, table: int, number: int, name: bytes) -> bool:
         if not name:
@@ -84,7 +84,7 @@ class KeyIndex:
     def add_key(self, table: int, number: int, name: bytes) -> None:
         """Add a key that is not in the index."""
         if name:
-            self._name_hashes[table].setdefault(number, array("q")).append(hash(name))
+            self._name_hashes[table].setdefault(number, set()).add(hash(name))
         else:
             self._unnamed[table].add_number(number)
         self.key_count += 1
