@@ -12,8 +12,12 @@ from tallynet.consensus.peer_set import CHUNK_BITS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.ledger_snapshots import HEIGHTS_PER_SNAPSHOT
 from tallynet.protocol.environment import recent_members
+from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.records.phone_changes import PhoneBatch
+from tallynet.protocol.roles.gateway import vote_id_index
+from tallynet.protocol.roles.maintenance import repair_vote_ids
+from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.simulation.server_lists import derive_simulated_key
 from tests.gateway.simulated import Fleet
 from tests.simulation.support import start_peers
@@ -49,6 +53,8 @@ def work(monkeypatch):
         PeerSet, "__len__", "chunks", lambda p: 0 if hasattr(p, "_high_count") else len(p._high)
     )
     count_calls(History, "read_decision", "decisions", lambda *_: 1)
+    count_calls(HeightStates, "get_store", "vote stores", lambda s, height: height not in s._stores)
+    count_calls(repair_vote_ids, "read_vote_ids", "archived rows", lambda *_: 1)
     return counts
 
 
@@ -149,3 +155,39 @@ def test_confirmations_beside_a_large_set_survive_a_restart_of_all_servers(monke
         fleet.advance_time(5)
         progress = fleet.get_peer(0).requests.get_status().progress
         assert progress.confirmation_count == len(fleet.servers) + start + 10
+
+
+def run_round_of_many_heights():
+    fleet = create_fleet(4)
+    for number in range(10):
+        fleet.submit_votes(fleet.phones[28 * number :][:28], 1)
+        import_phones(fleet, range(100 + number, 101 + number))
+    fleet.submit_votes(fleet.phones[280:300], 1)
+    fleet.wait_for_decision(1)
+    fleet.advance_time(90)
+    assert fleet.get_peer(0)._history.find_final_sum(1)
+    return fleet
+
+
+def test_first_confirmations_load_no_closed_set(work, monkeypatch):
+    monkeypatch.setattr(vote_id_index, "MIN_PRELOADED_ID_COUNT", 20)
+    fleet = run_round_of_many_heights()
+    counts = measure_work(work, lambda: fleet.confirm_result(fleet.phones[:300:10], 1))
+    assert not counts["vote stores"]
+
+
+def test_start_reads_no_archived_vote_ids_unless_a_row_is_lost(work):
+    fleet = run_round_of_many_heights()
+    rows = fleet.simulation.nodes[0].storage.tables[Table.VOTE_IDS]
+    expected = dict(rows)
+    assert len(expected) == 11
+
+    def restart_server(lost_height=None):
+        fleet.simulation.stop_peers([0])
+        rows.pop(lost_height, None)
+        start_peers(fleet.simulation, [0])
+        fleet.advance_time(30)
+
+    assert not measure_work(work, restart_server)["archived rows"]
+    assert measure_work(work, lambda: restart_server(min(rows)))["archived rows"]
+    assert rows == expected

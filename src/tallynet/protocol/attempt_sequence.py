@@ -163,9 +163,7 @@ class AttemptSequence:
             ):
                 archive_closed_sets(self._disk, height)
         erase_removed_voters(self._disk, history)
-        stored_rounds = {stored.round_number for item in decisions for stored in item.stored}
-        rounds = stored_rounds.union(item.round_number for item in decisions)
-        erase_unneeded_votes(self._disk, history, sorted(rounds))
+        erase_unneeded_votes(self._disk, history, decisions)
         if ended is not None:
             self._inventory.handle_ended_height(ended.epoch.height, ended.store.fragment_store)
         self._freshness.handle_decisions(decisions)

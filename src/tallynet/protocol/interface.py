@@ -37,6 +37,7 @@ class Table(enum.IntEnum):
     EVIDENCE = 31  # index 0: the result certificates that phones have shown, and the chain lacks
     ACTIVITY = 32  # by round: the phones that have joined, voted or confirmed in it
     PHONES = 50  # by `index // PHONES_PER_ROW`: the entries of enrolled phones
+    ARCHIVED_ROUND = 51  # by round: the hash of its `Final`, and its heights with `VOTE_IDS`
 
 
 class Key(NamedTuple):

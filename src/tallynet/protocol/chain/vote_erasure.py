@@ -1,25 +1,36 @@
 """Erases the votes that no ledger needs, and the vote ids of removed devices."""
 
-from collections.abc import Iterable
-
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.records.cell_log import Admissions
+from tallynet.protocol.records.decision import Checkpoint, Decision
 from tallynet.protocol.records.serialization import decode_value, encode_value
 
 # (a number of removed peers, a round): the archive has none of those peers before that round.
 ERASED_KEY = Key(Table.VOTE_IDS, 0)
 
 
-def erase_unneeded_votes(disk: Disk, history: History, rounds: Iterable[int]) -> None:
-    """The deletions become durable together with the decisions that allow them."""
-    for number in rounds:
-        for height in history.list_heights(number):
-            if not history.needs_votes(number, height):
-                for table in (Table.FRAGMENT, Table.FRAGMENT_INDEX):
-                    for name in sorted(disk.list_names(table, height)):
-                        disk.delete_row(Key(table, height, name))
+def erase_unneeded_votes(disk: Disk, history: History, decisions: list[Decision]) -> None:
+    """The deletions become durable together with `decisions`, which allow them.
+
+    A checkpoint without a sum frees no earlier height, of which its round can have hundreds.
+    """
+    rounds = {stored.round_number for item in decisions for stored in item.stored}
+    rounds.update(
+        item.round_number for item in decisions if not isinstance(item.outcome, Checkpoint)
+    )
+    heights = {height: number for number in rounds for height in history.list_heights(number)}
+    heights |= {item.height: item.round_number for item in decisions}
+    keys = [
+        Key(table, height, name)
+        for height, number in sorted(heights.items())
+        if not history.needs_votes(number, height)
+        for table in (Table.FRAGMENT, Table.FRAGMENT_INDEX)
+        for name in sorted(disk.list_names(table, height))
+    ]
+    for key in keys:  # each pending deletion would slow `list_names`
+        disk.delete_row(key)
 
 
 def erase_removed_voters(disk: Disk, history: History) -> None:

@@ -1,10 +1,13 @@
 """The id of each counted vote. It outlives the retention, for the answer to a repeated vote."""
 
+from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.serialization import decode_value, encode_value
+
+MIN_RECORDED_HEIGHT_COUNT = 8  # the rows of a shorter round are quick to check
 
 
 def archive_closed_sets(disk: Disk, height: int) -> None:
@@ -13,6 +16,8 @@ def archive_closed_sets(disk: Disk, height: int) -> None:
     The runtime keeps a few bytes of memory for each row with a name, but none for this one.
     """
     rows = disk.read_rows(Table.CLOSED_SET, height).values()
+    if list(rows) == [disk.read_row(Key(Table.VOTE_IDS, height))]:  # as on an archivist of one cell
+        return
     if merged := {
         voter: item for row in rows for voter, item in decode_value(row, Admissions).items()
     }:
@@ -26,6 +31,27 @@ def read_vote_ids(disk: Disk, height: int) -> Admissions:
 
 def write_vote_ids(disk: Disk, height: int, vote_ids: Admissions) -> None:
     disk.write_row(Key(Table.VOTE_IDS, height), encode_value(vote_ids))
+
+
+def record_archived_round(
+    disk: Disk, history: History, round_number: int, heights: list[int]
+) -> None:
+    """Note that `heights` have all ids of a final round, so that a start reads none of them."""
+    if len(history.list_heights(round_number)) >= MIN_RECORDED_HEIGHT_COUNT:
+        stored = [height for height in heights if disk.list_names(Table.VOTE_IDS, height)]
+        value = (history.get_final(round_number)[0].compute_hash(), stored)
+        disk.write_row(Key(Table.ARCHIVED_ROUND, round_number), encode_value(value))
+
+
+def is_round_archived(disk: Disk, history: History, round_number: int) -> bool:
+    """Return whether `record_archived_round` was called in this chain, and no row is lost since."""
+    row = disk.read_row(Key(Table.ARCHIVED_ROUND, round_number))
+    if row is None or round_number > history.last_final_round:
+        return False
+    decision_hash, heights = decode_value(row, tuple[bytes, list[int]])
+    return decision_hash == history.get_final(round_number)[0].compute_hash() and all(
+        disk.list_names(Table.VOTE_IDS, height) for height in heights
+    )
 
 
 def read_archived_set(disk: Disk, height: int, cell: Cell) -> Admissions | None:

@@ -62,6 +62,9 @@ def build_plain_handlers(
     }
 
 
+INDEX_INTERVAL_SECONDS = 0.01  # between two batches whose vote ids are loaded
+
+
 class Gateway:
     def __init__(
         self,
@@ -99,6 +102,7 @@ class Gateway:
         self.polls = ChainPolls(environment, detector, random, history, finality)
         self._searches = VectorSearches(environment, detector, history, self.polls)
         self._history = history
+        self._vote_ids = view.vote_ids
         self.signer = Signer(
             environment,
             disk,
@@ -165,3 +169,5 @@ class Gateway:
         self._searches.check_timeouts()
         if self._history.keyring.has_phones and not self.signer.explain_refusal():
             self._activity.check_timeouts()
+            if self._vote_ids.index_next_batch():
+                self._clock.schedule_check(self._clock.now + INDEX_INTERVAL_SECONDS)

@@ -10,11 +10,13 @@ from functools import partial
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.records.cell_log import Admissions
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.voter_protocol.statements import NO_VOTE_ID, VOTE_ID_BYTES, pad_vote_id
 
 INDEXED_ROUND_COUNT = 3  # of decided rounds; the open one is indexed too
 MAX_REPORTED_ID_COUNT = 4_096  # each is needed only until the request that has brought it is signed
+MIN_PRELOADED_ID_COUNT = 100
 IDS_PER_BLOCK = 256  # unused indices cost no memory
 
 _Blocks = defaultdict[int, bytearray]
@@ -26,6 +28,8 @@ class VoteIdIndex:
         self._states = states
         # By (round, attempt), since a ledger only grows within an attempt. Zeros are not loaded.
         self._ids: dict[tuple[int, int], _Blocks] = {}
+        self._indexed_height = BOOTSTRAP_HEIGHT  # at which `index_next_batch` has finished
+        self._progress = ((0, 0), 0)  # its last (round, attempt), and the batches that it has seen
         self._reported_ids: OrderedDict[tuple[int, int, int], bytes] = OrderedDict()
 
     @property
@@ -38,6 +42,25 @@ class VoteIdIndex:
         self._reported_ids[round_number, attempt, voter] = vote_id
         if len(self._reported_ids) > MAX_REPORTED_ID_COUNT:
             self._reported_ids.popitem(last=False)
+
+    def index_next_batch(self) -> bool:
+        """Load the ids of a large batch before its phones confirm. Return whether more may follow.
+
+        Otherwise the first confirmations of a round would load all of its batches in one event.
+        """
+        history, (position, count) = self._history, self._progress
+        if history.height == self._indexed_height:
+            return False
+        round_number = history.get_decision(history.height - 1).round_number
+        ledger = history.get_ledger(round_number)
+        batches = ledger.summed_batches + ledger.batches
+        count = count if position == (round_number, ledger.attempt) else 0
+        self._progress = ((round_number, ledger.attempt), min(count + 1, len(batches)))
+        if count >= len(batches):
+            self._indexed_height = history.height
+        elif len(voters := batches[count].voters) >= MIN_PRELOADED_ID_COUNT:
+            self.fetch_vote_id(round_number, voters.get_lowest())
+        return count < len(batches)
 
     def fetch_vote_id(self, round_number: int, voter: int) -> bytes | None:
         """Return None while it is being fetched. The round is the open one, or decided.

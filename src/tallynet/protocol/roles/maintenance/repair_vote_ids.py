@@ -5,7 +5,12 @@ from collections.abc import Iterator
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.chain.vote_ids import read_vote_ids, write_vote_ids
+from tallynet.protocol.chain.vote_ids import (
+    is_round_archived,
+    read_vote_ids,
+    record_archived_round,
+    write_vote_ids,
+)
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.layout import Cell
@@ -13,6 +18,8 @@ from tallynet.protocol.placement.repairers import ARCHIVIST_COUNT, iterate_archi
 from tallynet.protocol.roles.maintenance.repair_backfill import Backfill
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.vote_store import VoteStore
+
+IDS_PER_STEP = 10_000
 
 
 class VoteIdRepair(Backfill):
@@ -28,6 +35,7 @@ class VoteIdRepair(Backfill):
         self._repairers = history.epoch.layout.repairers
         self._sums = dict(history.recorded_sums)
         self._first_round = history.first_retained_round
+        self._complete_heights: dict[int, set[int]] = {}  # by round, for the last ones examined
         self._was_complete = False  # at the last check
         self._report_time = -math.inf
 
@@ -68,7 +76,7 @@ class VoteIdRepair(Backfill):
         return not self._find_missing_voters(number)
 
     def _fetch_round(self, number: int) -> None:
-        members = self._history.epoch.registry.members
+        members, id_count = self._history.epoch.registry.members, 0
         for store, cells in self._list_missing_cells(number):
             sets = filter(None, [store.fetch_closed_set(cell) for cell in cells])
             if added := {v: item for items in sets for v, item in items.items() if v in members}:
@@ -77,6 +85,8 @@ class VoteIdRepair(Backfill):
                 self._unsynced_rounds.append(number)
                 self._disk.call_after_sync(lambda: self._unsynced_rounds.remove(number))
                 self._clock.schedule_check(self._clock.now)
+                if (id_count := id_count + len(added)) >= IDS_PER_STEP:
+                    return
 
     def _get_silent_sources(self, number: int) -> PeerSet | None:
         silent = NO_PEERS
@@ -107,14 +117,28 @@ class VoteIdRepair(Backfill):
         is_expired = number < history.first_retained_round
         if not (is_expired or number in self._sums):
             return {}
+        if is_round_archived(self._disk, history, number):
+            return {}
         ledger = history.get_ledger(number)
-        for batch in ledger.summed_batches + (ledger.batches if is_expired else ()):
-            if not batch.is_recovered and self._index in iterate_archivists(
+        if number not in self._complete_heights:
+            self._complete_heights = dict([*self._complete_heights.items()][-2:]) | {number: set()}
+        complete = self._complete_heights[number]
+        batches = ledger.summed_batches + (ledger.batches if is_expired else ())
+        batches = tuple(batch for batch in batches if not batch.is_recovered)
+        for batch in batches:
+            if batch.height not in complete and self._index in iterate_archivists(
                 history.epoch.layout, batch.height
             ):
-                stored = PeerSet.from_indices(read_vote_ids(self._disk, batch.height))
-                if voters := (batch.voters & registered) - stored:
+                stored = read_vote_ids(self._disk, batch.height)
+                if len(stored) < len(batch.voters) and (
+                    voters := (batch.voters & registered) - PeerSet.from_indices(stored)
+                ):
                     missing[batch.height] = voters
+                else:
+                    complete.add(batch.height)
+        heights = [batch.height for batch in batches]
+        if ledger.is_final and (is_expired or not ledger.batches) and complete.issuperset(heights):
+            record_archived_round(self._disk, history, number, heights)
         return missing
 
     def _list_missing_cells(self, number: int) -> Iterator[tuple[VoteStore, list[Cell]]]:
