@@ -11,9 +11,9 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Member, Removal, Settings
 from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.protocol.placement.layout import Layout
-from tallynet.protocol.placement.placement import Placement
+from tallynet.protocol.placement.placement import PLACEMENT_VERSION, Placement
 from tallynet.protocol.placement.task_graph import Task, TaskGraph, TaskKind
-from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.records.registry import Phones, Registry
 from tallynet.protocol.records.uplinks import decode_uplinks
 from tallynet.simulation.scenario import build_member
 
@@ -389,3 +389,19 @@ def test_no_array_has_elements_for_unused_indices():
         if isinstance(value, np.ndarray | memoryview)
     ]
     assert max(lengths) == len(members)
+
+
+@pytest.mark.parametrize(("phone_count", "slice_count"), [(999, 2), (1_000_000, 4)])
+def test_phones_change_no_role_and_are_spread_over_the_cells(phone_count, slice_count):
+    def build_placement(settings, phones):
+        registry = Registry(map(build_member, range(18)), Phones(phones))
+        return Placement(settings, registry, registry.acceptors, PLACEMENT_VERSION)
+
+    settings, phones = Settings(holders_per_cell=9), PeerSet.from_range(18, 18 + phone_count)
+    placement = build_placement(settings, phones)
+    assert (placement.cell_count, placement.slice_count) == (2, slice_count)
+    assert placement.ranked.tolist() == build_placement(settings, PeerSet()).ranked.tolist()
+    cells = [placement.collect_voters(PeerSet.from_index(index)) for index in range(2)]
+    assert cells[0] | cells[1] == placement.registry.indices and not cells[0] & cells[1]
+    assert abs(len(cells[0]) - len(cells[1])) <= 1
+    assert all(voter in cells[placement.find_cell_index(voter)] for voter in range(1_000))

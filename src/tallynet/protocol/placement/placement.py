@@ -30,6 +30,9 @@ SMALL_NETWORK_PEER_COUNT = 16  # up to this size, low-bandwidth peers are holder
 # With more cells, it is likelier that a mass dropout leaves one without a majority. Above this
 # number of holders, cells are a third larger.
 LARGE_NETWORK_HOLDER_COUNT = 4_000
+# Fewer phones count toward the tolerated loss, which gives each vote as much parity as it can have.
+# With more, that takes 4 times the disk of 7 servers, and one of them counts every vote.
+LARGE_FLEET_PHONE_COUNT = 1_000
 HIGH_BANDWIDTH_PERCENT = 35  # the share of the holders that is preferred for extra work
 MAX_FANOUT_FACTOR = 3  # over the lowest; each child costs a relay one copy of the labels
 PROPOSER_COUNT = 4  # the last workers propose in turn, and have no task while there are others
@@ -232,7 +235,8 @@ class Placement:
         vote.
         """
         holder_count = self.cell_holder_count
-        voter_count = -(-(len(self._by_rank) + len(self.phones)) // self.cell_count)
+        phone_count = len(self.phones) if len(self.phones) < LARGE_FLEET_PHONE_COUNT else 0
+        voter_count = -(-(len(self._by_rank) + phone_count) // self.cell_count)
         lost_count = voter_count * TOLERATED_LOSS_PERCENT // 100
         variance = _compute_loss_variance(ascending_ranks, self.cell_count)
         margin = math.isqrt(LOSS_MARGIN_DEVIATIONS**2 * variance)
