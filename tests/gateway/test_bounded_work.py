@@ -12,11 +12,13 @@ from tallynet.consensus.peer_set import CHUNK_BITS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.ledger_snapshots import HEIGHTS_PER_SNAPSHOT
 from tallynet.protocol.environment import recent_members
+from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.protocol.roles.gateway import vote_id_index
 from tallynet.protocol.roles.maintenance import repair_vote_ids
+from tallynet.protocol.services.membership.pending_changes import URGENT_PHONE_COUNT
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.simulation.server_lists import derive_simulated_key
 from tests.gateway.simulated import Fleet
@@ -191,3 +193,29 @@ def test_start_reads_no_archived_vote_ids_unless_a_row_is_lost(work):
     assert not measure_work(work, restart_server)["archived rows"]
     assert measure_work(work, lambda: restart_server(min(rows)))["archived rows"]
     assert rows == expected
+
+
+def enroll_phones(fleet, indices, interval_seconds):
+    """Return the number of decisions until all are registered."""
+    height = fleet.simulation.chain.epoch.height
+    for index in indices:
+        request = fleet.create_phone(index).build_signed_request(
+            "enrollment", fleet.build_ticket(index)
+        )
+        fleet.start_request(index % len(fleet.servers), request)
+        fleet.advance_time(interval_seconds)
+    fleet.wait_until(lambda: PeerSet.from_indices(indices) <= fleet.simulation.registered, 400)
+    return fleet.simulation.chain.epoch.height - height
+
+
+def test_trickle_of_installs_causes_few_decisions_in_a_large_fleet():
+    fleet = Fleet(server_count=3, phone_count=0, absent_count=100_000)
+    assert enroll_phones(fleet, range(200_000, 200_030), interval_seconds=4) <= 3
+
+
+def test_many_installs_are_registered_without_the_delay_of_a_trickle():
+    fleet = Fleet(server_count=3, phone_count=1, absent_count=100_000)
+    fleet.submit_votes(fleet.phones, 1)
+    start_time = fleet.simulation.scheduler.now
+    assert enroll_phones(fleet, range(200_000, 200_000 + URGENT_PHONE_COUNT), 0.001) == 1
+    assert fleet.simulation.scheduler.now < start_time + Timing().membership_delay_seconds / 4

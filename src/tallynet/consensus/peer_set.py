@@ -18,6 +18,7 @@ CHUNK_BITS = 8_192
 _CHUNK_BYTES = CHUNK_BITS // 8
 _FULL_CHUNK = (1 << CHUNK_BITS) - 1
 _BYTES_PER_RUN = 2  # the typical MessagePack size of a run length
+_MAX_LOOP_LENGTH = 32  # of a list of indices; NumPy is faster for a longer one
 
 _Chunks = dict[int, int]  # by `index // CHUNK_BITS`; no value is 0, and none is ever modified
 _NO_CHUNKS: _Chunks = {}
@@ -45,16 +46,20 @@ class PeerSet:
 
     @classmethod
     def from_indices(cls, indices: Iterable[int]) -> "PeerSet":
-        bitmap, high = bytearray(), dict[int, int]()
+        bitmap, high_indices = bytearray(), []
         for index in indices:
             if index >= CHUNK_BITS:
-                number = index // CHUNK_BITS
-                high[number] = high.get(number, 0) | 1 << index % CHUNK_BITS
+                high_indices.append(index)
                 continue
             if (byte_index := index >> 3) >= len(bitmap):
                 bitmap += bytes(byte_index + 1 - len(bitmap))
             bitmap[byte_index] |= 1 << (index & 7)
-        return cls(int.from_bytes(bitmap, "little"), high or _NO_CHUNKS)
+        peers = cls(int.from_bytes(bitmap, "little"))
+        if len(high_indices) > _MAX_LOOP_LENGTH:
+            return peers | cls.from_array(np.array(high_indices))
+        for index in high_indices:
+            peers |= cls.from_index(index)
+        return peers
 
     @classmethod
     def from_range(cls, start: int, stop: int) -> "PeerSet":
@@ -98,8 +103,7 @@ class PeerSet:
         ):
             # A run of members from start to stop - 1 is 2**stop - 2**start.
             if limit >= CHUNK_BITS:
-                array = np.cumsum(value)
-                return cls.from_array(array[1::2])._subtract_integer(cls.from_array(array[::2]))
+                return cls._from_runs(np.array(value))
             bounds = list(itertools.accumulate(value))
             return cls(cls.from_indices(bounds[1::2])._bits - cls.from_indices(bounds[::2])._bits)
         raise ValueError(f"expected a bitmap or run lengths of peer indices up to {MAX_PEER_INDEX}")
@@ -230,6 +234,14 @@ class PeerSet:
         """`chunks` may have chunk 0, and empty ones."""
         high = {number: bits for number, bits in chunks.items() if number and bits}
         return cls(chunks.get(0, 0), high)
+
+    @classmethod
+    def _from_runs(cls, lengths: NDArray[np.int64]) -> "PeerSet":
+        bounds, counts = lengths.cumsum(), lengths[1::2]
+        if (member_count := counts.sum()) > len(lengths):
+            return cls.from_array(bounds[1::2])._subtract_integer(cls.from_array(bounds[::2]))
+        gaps = lengths[::2].cumsum()  # the absent indices below each run
+        return cls.from_array(gaps.repeat(counts) + np.arange(member_count))
 
     @classmethod
     def _from_bitmap(cls, bitmap: bytes) -> "PeerSet":

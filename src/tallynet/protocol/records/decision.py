@@ -3,7 +3,7 @@
 import enum
 import hashlib
 from collections.abc import Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from msgspec import Raw, Struct
@@ -125,7 +125,7 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     def phone_batch(self) -> PhoneBatch | None:
         return None if self.phones is None else self.phones.batch
 
-    @property
+    @cached_property
     def joined_peers(self) -> PeerSet:
         """Those of `joins`, and the indices of `phone_batch`."""
         peers = PeerSet.from_indices(member.index for member in self.joins)

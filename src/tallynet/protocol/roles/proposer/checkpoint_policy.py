@@ -21,6 +21,8 @@ from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 # Later heights wait for a round that is ending: a peer may keep losing its disk.
 MAX_EARLY_RENEWAL_HEIGHT_COUNT = 2
 MAX_CELL_VOTE_COUNT = 2_000
+# Some phone of a large fleet is always joining, and each decision costs every later start.
+PHONES_PER_SPACING_SECOND, MAX_PHONE_SPACING_SECONDS = 2_000, 300.0
 
 
 class CheckpointPolicy:
@@ -129,6 +131,9 @@ class CheckpointPolicy:
             is_first = self._epoch.height == self._epoch.round_height
             spacing = 0.0 if is_first else self._timing.checkpoint_delay_seconds
             due_time = min(due_time, self._start_time + spacing)
+        if self._changes.has_only_phones:
+            seconds = len(self._epoch.registry.phones) / PHONES_PER_SPACING_SECOND
+            due_time = max(due_time, self._start_time + min(seconds, MAX_PHONE_SPACING_SECONDS))
         if self._clock.now < due_time:
             return None
         joins, _, plan = self._changes.select_changes(fleet)

@@ -124,6 +124,11 @@ class PendingChanges:
         return self._has_requests and (self._phone_batch is not None or count >= URGENT_PHONE_COUNT)
 
     @property
+    def has_only_phones(self) -> bool:
+        has_removals = self._removal_expiries or self._accepted_time < math.inf
+        return not (has_removals or self.key_orders or len(self._joins) > self._phone_count)
+
+    @property
     def _has_requests(self) -> bool:
         return self._clock.now < self._expiry and bool(
             self._joins
