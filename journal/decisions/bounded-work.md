@@ -61,3 +61,22 @@ Real servers on one busy machine, over loopback. 24,005 phones, the quorum, sent
 
 Memory grows on the executors, more slowly than the votes; its cause was not profiled. Most long iterations are many short events together, such as the signatures of confirmations:
 nothing limits how many one iteration takes. The single call above 100 ms was the count of one streamed increment of about 1,000 small votes, which has been bounded since.
+
+## A million phones
+
+I counted the operations on two fleet-wide sets by their caller, with phones in 20 chunks. One vote made about 90, an idle second 80, and one confirmation 110. A profile had hidden them, since each takes only 50 µs.
+
+| cost | change |
+| --- | --- |
+| Each check of the proposer united, intersected and counted the voters | `VoteCounter` adds each report's new voters. |
+| Each commit reported all voters of the height | Only the new ones, and all whenever a retry is due. The proposer already united the reports. |
+| The leader and the holders computed who is missing among all phones | Among the acceptors; a running count |
+| Each merge of confirmations wrote 125 KB twice, for the round and for the expiry | Up to 512 new members go to a second row. |
+| Servers exchanged all confirmations and idle phones every second or two | At most 16 KB a second. Phones confirm to all listed servers themselves, so the exchange only repairs. |
+| The ledger of an earlier height, and the recent removals, replayed the round's decisions | A snapshot every 16 heights; running sets |
+| Each sum and each start decoded all archived vote ids | A height is examined once, and a row marks a complete round. |
+| Each checkpoint examined all heights for votes to erase | Only a sum, an abort or a `Final` does. |
+| The first confirmations loaded every closed set in one event | Each batch is loaded when it is listed. |
+| The cache of verified signatures was cleared only after 20 idle seconds, which a stream of installs never leaves | Two generations |
+
+What remains for a vote is the repetition of the whole report, every 8 s.
