@@ -76,6 +76,7 @@ I counted the operations on two fleet-wide sets by their caller, with phones in 
 | The ledger of an earlier height, and the recent removals, replayed the round's decisions | A snapshot every 16 heights; running sets |
 | Each sum and each start decoded all archived vote ids | A height is examined once, and a row marks a complete round. |
 | Each checkpoint examined all heights for votes to erase | Only a sum, an abort or a `Final` does. |
+| A removal rewrote the archived ids of all expired rounds in one event | Steps of 50,000 ids |
 | The first confirmations loaded every closed set in one event | Each batch is loaded when it is listed. |
 | The cache of verified signatures was cleared only after 20 idle seconds, which a stream of installs never leaves | Two generations |
 

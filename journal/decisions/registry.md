@@ -53,5 +53,4 @@ Checkpoints for phones alone are now spaced by the size of the fleet, and the 30
 
 - A start still replays the chain and verifies the whole database, so it grows by about 0.5 s with each round of 1,000,000 phones. That needs a snapshot of `History`.
 - A wiped server fetches in bounded pages, but applies them in one event of several seconds, before it is ready.
-- After a removal, a server rewrites the archived vote ids of all expired rounds in one event: about 0.1 s for each round of 600,000 votes that is past the retention.
 - `GET /v1/members` is one body of 130 MB. It is built in steps, in 4.6 s.

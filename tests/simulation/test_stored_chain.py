@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from tallynet.protocol.chain import vote_erasure
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.decision import Decision
@@ -63,7 +64,9 @@ def test_decision_of_another_chain_is_not_loaded():
     assert node.storage.read_row(key) == own.encoded
 
 
-def test_vote_ids_of_a_removed_peer_end_with_the_retention():
+@pytest.mark.parametrize("ids_per_step", [vote_erasure.IDS_PER_STEP, 1])
+def test_vote_ids_of_a_removed_peer_end_with_the_retention(ids_per_step, monkeypatch):
+    monkeypatch.setattr(vote_erasure, "IDS_PER_STEP", ids_per_step)
     simulation = start_network(5, retained_round_count=2)
     for _ in range(4):
         run_round(simulation, range(5))

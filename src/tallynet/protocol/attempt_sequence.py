@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.chain.abandoned_rows import discard_abandoned_rows
-from tallynet.protocol.chain.vote_erasure import erase_removed_voters, erase_unneeded_votes
+from tallynet.protocol.chain.vote_erasure import VoteIdEraser, erase_unneeded_votes
 from tallynet.protocol.chain.vote_ids import archive_closed_sets
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.dispatcher import Handlers
@@ -82,6 +82,7 @@ class AttemptSequence:
         # Of this height, while the proposal is missing.
         self._chosen_hash = self._disk.read_row(Key(Table.CHOSEN, self._history.height))
         self._labelless: LabellessAttempt | None = None  # only while `attempt` is None
+        self.id_eraser = VoteIdEraser(self._clock, self._disk, self._history)
         self.attempt: Attempt | None = None
         self.postponed: PostponedStep | None = None
         self._awaited_round = 0  # whose labels the client has requested last
@@ -162,7 +163,7 @@ class AttemptSequence:
                 round_number
             ):
                 archive_closed_sets(self._disk, height)
-        erase_removed_voters(self._disk, history)
+        self.id_eraser.erase_next_ids()
         erase_unneeded_votes(self._disk, history, decisions)
         if ended is not None:
             self._inventory.handle_ended_height(ended.epoch.height, ended.store.fragment_store)

@@ -382,6 +382,7 @@ class Peer:
         self._height_states.check_timeouts()
         self._election.check_timeouts()
         self._membership.check_timeouts()
+        self._sequence.id_eraser.erase_next_ids()
         if self.gateway is not None:
             self.gateway.check_timeouts()
         self._sequence.ensure_attempt()
