@@ -98,6 +98,7 @@ class PeerHealth:
     return_time: float = -math.inf  # when a message last ended a suspicion
     failure_time: float = -math.inf  # when a failed connection last confirmed a suspicion
     disconnection: Disconnection | None = None
+    ping_time: float = -math.inf  # of the last one that this peer has sent it
     sample_time: float | None = None  # of the request whose reply is a round-trip sample
     outage_time: float = -math.inf  # the start of the last outage in which it was pinged
     # Why its messages may not count; see lagging_peers.py and path_checks.py.

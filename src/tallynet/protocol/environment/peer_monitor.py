@@ -33,6 +33,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.outage import MIN_SILENT_COUNT, Outage
 from tallynet.protocol.environment.path_checks import PADDING, repeat_path_check, start_path_check
 from tallynet.protocol.environment.round_trips import RoundTrips
+from tallynet.protocol.environment.suspect_pings import SuspectPings
 from tallynet.protocol.environment.transfer_delays import DELAY_MULTIPLE, TransferDelays
 from tallynet.protocol.environment.uplink_probe import PROBE_REQUEST_ID, UplinkProbe
 from tallynet.protocol.messages.base import Message
@@ -81,6 +82,7 @@ class PeerMonitor:
         self.uplink = UplinkProbe(environment, self.delays, get_height)
         self._watches: dict[int, _Watch] = {}
         self._round_trips = RoundTrips(self._timing)
+        self._suspect_pings = SuspectPings(self._clock, self._timing, table)
         self._outage = Outage(self._clock, self._timing)
         self._estimate_queue_seconds = estimate_queue_seconds
         self._upload_end_time = -math.inf  # until then, each ping waits behind this peer's data
@@ -121,6 +123,9 @@ class PeerMonitor:
     def was_heard(self, peer: int) -> bool:
         return self._table.get_record(peer).heard_time > -math.inf
 
+    def get_ping_time(self, peer: int) -> float:
+        return self._table.get_record(peer).ping_time
+
     def get_heard_time(self, peer: int) -> float:
         return self._table.get_record(peer).heard_time
 
@@ -145,10 +150,11 @@ class PeerMonitor:
         """Return how `peer` was last lost. Suspicions without a message between them count once."""
         return self._table.get_record(peer).disconnection
 
-    def watch_peer(self, peer: int, wait_start: float = math.inf) -> bool:
+    def watch_peer(self, peer: int, wait_start: float = math.inf, is_optional: bool = False) -> bool:
         """Watch `peer` for the next few ticks. Return whether it is believed to be reachable.
 
-        `wait_start` is for a wait that began before the watch.
+        `wait_start` is for a wait that began before the watch. A suspected peer is pinged at once,
+        unless it `is_optional`: the caller has many others that can replace it.
         """
         if peer == self._index:
             return True
@@ -166,7 +172,9 @@ class PeerMonitor:
             ping_time = max(expiry, health.heard_time + interval)
             watch = self._watches[peer] = _Watch(start_time, expiry, ping_time)
             self._clock.schedule_tick()
-            if is_suspected:
+            if is_suspected and is_optional:
+                watch.ping_time = now
+            elif is_suspected:
                 self._ping_watched_peer(peer, watch)
             elif self._outage.concerns_peer(peer):
                 self._check_survival(peer, watch)
@@ -207,6 +215,13 @@ class PeerMonitor:
         for peer in peers:
             self._ping_peer(peer, self._timing.ping_timeout_seconds)
 
+    def expect_reply(self, peer: int) -> None:
+        """Let a request that the watched `peer` answers promptly stand in for a ping."""
+        watch, now = self._watches.get(peer), self._clock.now
+        if watch is not None and not watch.ping_count and self._is_prompt(peer):
+            watch.ping_count, watch.first_ping_time = 1, now
+            self._outage.record_ping()
+
     def delay_ping(self, peer: int, seconds: float) -> None:
         """Expect the watched `peer` to be silent for that much longer."""
         if (watch := self._watches.get(peer)) is not None:
@@ -239,6 +254,7 @@ class PeerMonitor:
 
     def send_ping(self, peer: int, padding: bytes = b"") -> None:
         self.start_round_trip(peer)
+        self._table.ensure_record(peer).ping_time = self._clock.now
         self.delays.record_ping()
         if peer not in self.suspected:
             self._outage.record_ping()
@@ -309,7 +325,7 @@ class PeerMonitor:
         self._apply_event(peer, event, Mark.PEER_SUSPECTED)
 
     def check_timeouts(self) -> None:
-        now, pinged_count = self._clock.now, 0
+        now, pinged_count, suspects = self._clock.now, 0, []
         for peer, watch in list(self._watches.items()):
             if now > watch.expiry:
                 del self._watches[peer]
@@ -321,8 +337,13 @@ class PeerMonitor:
             if is_late:
                 self._apply_event(peer, HealthEvent.PING_TIMEOUT, Mark.PEER_SUSPECTED)
             if now >= watch.ping_time + self.delays.get_overload_delay(peer):
-                self._ping_watched_peer(peer, watch)
+                if peer in self.suspected and self._is_server(peer):
+                    suspects.append(peer)
+                else:
+                    self._ping_watched_peer(peer, watch)
             pinged_count += watch.ping_count > 0
+        for peer in self._suspect_pings.select_peers(suspects) if suspects else ():
+            self._ping_watched_peer(peer, self._watches[peer])
         if pinged_count >= MIN_SILENT_COUNT and not self._outage.is_active:
             self._find_outage()
         for peer, watch in self._watches.items() if self._outage.is_known else ():
@@ -351,6 +372,8 @@ class PeerMonitor:
             has_returned = now < health.return_time + timing.reminder_interval_seconds
             if self._apply_event(sender, HealthEvent.MESSAGE, Mark.SUSPICION_CLEARED):
                 health.is_flapping |= has_returned
+                if self._is_server(sender):
+                    self._suspect_pings.handle_return()
 
     def _is_prompt(self, peer: int) -> bool:
         """Return whether `peer` is a server whose answers wait behind no long transfer."""

@@ -141,9 +141,10 @@ class PendingRequest:
         """Yield the reachable sources that have not answered. The pass fails if there is none."""
         visited: list[int] = []
         self.is_waiting = False
-        for peer in filter(self._detector.watch_peer, self._iterate_unanswered(sources, visited)):
-            self.is_waiting = True
-            yield peer
+        for peer in self._iterate_unanswered(sources, visited):
+            if self._detector.watch_peer(peer, is_optional=True):
+                self.is_waiting = True
+                yield peer
         if not self.is_waiting:
             self._fail_pass(visited)
 

@@ -15,6 +15,9 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.roles.maintenance.unsummed_votes import UnsummedVotes
 
+# In one check. After a mass dropout, every server would otherwise dial dozens during the round.
+MAX_PINGED_COUNT = 2
+
 
 class SilentServers:
     def __init__(
@@ -36,6 +39,7 @@ class SilentServers:
         self._request = PendingRequest(detector)
         self._check_time = -math.inf
         self._demand_time = -math.inf  # of the last status request, or change of the silent servers
+        self._read_time = -math.inf  # of the last status request
         self._unlisted = NO_PEERS  # by the heartbeats, as of the last check
         self._pinged = NO_PEERS  # the suspected servers whose answers the last check awaited
         # The silent servers, and the result of `_find_dependent_round` for them.
@@ -48,7 +52,7 @@ class SilentServers:
 
     def find_missing_round(self) -> int | None:
         """Only a server reports one: no other peer pings the servers that it suspects."""
-        self._demand_time = self._clock.now
+        self._demand_time = self._read_time = self._clock.now
         is_server = self._history.epoch.is_server(self._index)
         return self._get_dependent_round()[0] if is_server else None
 
@@ -61,12 +65,12 @@ class SilentServers:
         nothing changes and no client reads the status.
         """
         now, timing = self._clock.now, self._timing
-        have_answered = self._pinged and not self._pinged & self._detector.suspected
-        if now < self._check_time and not have_answered:  # otherwise the next cell follows at once
+        start_time = now - timing.failover_timeout_seconds
+        has_answer = self._read_time >= start_time and self._pinged - self._detector.suspected
+        if now < self._check_time and not has_answer:  # otherwise the next servers follow at once
             return
         self._check_time, self._pinged = now + timing.retry_delay_seconds, NO_PEERS
         servers = self._find_unreachable_peers() & self._history.epoch.layout.placement.servers
-        start_time = now - timing.failover_timeout_seconds
         self._unlisted = PeerSet.from_indices(
             peer
             for peer in servers
@@ -75,8 +79,9 @@ class SilentServers:
         _, peers = self._get_dependent_round()
         if self._demand_time < start_time:
             return
-        self._pinged = peers & self._detector.suspected
-        for peer in peers:
+        pinged = sorted(peers, key=self._detector.get_ping_time)[:MAX_PINGED_COUNT]
+        self._pinged = PeerSet.from_indices(pinged) & self._detector.suspected
+        for peer in pinged:
             self._clock.schedule_check(self._check_time)
             if self._request.is_due(peer, peer):
                 self._detector.send_ping(peer)
