@@ -58,6 +58,7 @@ class _Watch:
     suspicion_time: float = math.inf  # finite while a ping is unanswered
     ping_count: int = 0
     first_ping_time: float = math.inf  # of the unanswered ones
+    request_time: float = math.inf  # the same, or that of an earlier request; see `expect_reply`
     resume_time: float = -math.inf  # a ping before it would wait behind this peer's own data
 
 
@@ -216,11 +217,9 @@ class PeerMonitor:
             self._ping_peer(peer, self._timing.ping_timeout_seconds)
 
     def expect_reply(self, peer: int) -> None:
-        """Let a request that the watched `peer` answers promptly stand in for a ping."""
-        watch, now = self._watches.get(peer), self._clock.now
-        if watch is not None and not watch.ping_count and self._is_prompt(peer):
-            watch.ping_count, watch.first_ping_time = 1, now
-            self._outage.record_ping()
+        """Note a request that the watched `peer` answers promptly. It can show an outage."""
+        if (watch := self._watches.get(peer)) is not None:
+            watch.request_time = min(watch.request_time, self._clock.now)
 
     def delay_ping(self, peer: int, seconds: float) -> None:
         """Expect the watched `peer` to be silent for that much longer."""
@@ -325,7 +324,8 @@ class PeerMonitor:
         self._apply_event(peer, event, Mark.PEER_SUSPECTED)
 
     def check_timeouts(self) -> None:
-        now, pinged_count, suspects = self._clock.now, 0, []
+        now, silent_count, suspects = self._clock.now, 0, []
+        silence_time = now - self._timing.initial_hedge_timeout_seconds
         for peer, watch in list(self._watches.items()):
             if now > watch.expiry:
                 del self._watches[peer]
@@ -341,10 +341,10 @@ class PeerMonitor:
                     suspects.append(peer)
                 else:
                     self._ping_watched_peer(peer, watch)
-            pinged_count += watch.ping_count > 0
+            silent_count += watch.request_time <= silence_time and peer not in self.suspected
         for peer in self._suspect_pings.select_peers(suspects) if suspects else ():
             self._ping_watched_peer(peer, self._watches[peer])
-        if pinged_count >= MIN_SILENT_COUNT and not self._outage.is_active:
+        if silent_count >= MIN_SILENT_COUNT and not self._outage.is_active:
             self._find_outage()
         for peer, watch in self._watches.items() if self._outage.is_known else ():
             if peer not in self.suspected and self._outage.concerns_peer(peer):
@@ -362,11 +362,12 @@ class PeerMonitor:
             return
         health.heard_time, health.ignored_time = now, -math.inf
         if (watch := self._watches.get(sender)) is not None:
-            if watch.ping_count and (health.state is MISSING or sender not in self.suspected):
+            is_awaited = watch.request_time < math.inf
+            if is_awaited and (health.state is MISSING or sender not in self.suspected):
                 self._record_answer(sender, watch)
             interval = timing.compute_ping_interval(now - watch.start_time)
             watch.ping_time = max(now, watch.resume_time) + interval
-            watch.suspicion_time = watch.first_ping_time = math.inf
+            watch.suspicion_time = watch.first_ping_time = watch.request_time = math.inf
             watch.ping_count = 0
         if health.state is not RESPONSIVE:
             has_returned = now < health.return_time + timing.reminder_interval_seconds
@@ -380,13 +381,13 @@ class PeerMonitor:
         return self._is_server(peer) and not self._estimate_queue_seconds(peer)
 
     def _record_answer(self, peer: int, watch: _Watch) -> None:
-        seconds = self._clock.now - max(watch.first_ping_time, self._upload_end_time)
+        seconds = self._clock.now - max(watch.request_time, self._upload_end_time)
         if seconds > self._timing.tick_interval_seconds and self._is_prompt(peer):
             self._outage.record_answer(seconds)
 
     def _compute_outage_deadline(self, peer: int, watch: _Watch) -> float:
         timeout = max(self._outage.timeout_seconds, self.hedge_timeout_seconds)
-        start_time = max(watch.first_ping_time, self._upload_end_time)
+        start_time = max(watch.request_time, self._upload_end_time)
         return start_time + timeout + self.delays.get_delay(peer)
 
     def _find_outage(self) -> None:
@@ -395,7 +396,7 @@ class PeerMonitor:
         deadlines = {p: self._compute_outage_deadline(p, self._watches[p]) for p in watched}
         if silent := [peer for peer in watched if self._clock.now >= deadlines[peer]]:
             # Earlier messages do not show that this peer's own link still works.
-            ping_time = statistics.median(self._watches[peer].first_ping_time for peer in silent)
+            ping_time = statistics.median(self._watches[peer].request_time for peer in silent)
             answered_count = sum(self.was_heard_since(peer, ping_time) for peer in watched)
             if self._outage.check_counts(len(silent), answered_count, len(watched)):
                 self._outbox.count_mark(Mark.OUTAGE_FOUND)
@@ -445,6 +446,7 @@ class PeerMonitor:
         now, timeout = self._clock.now, self._timing.ping_timeout_seconds
         watch.ping_count += 1
         watch.first_ping_time = min(watch.first_ping_time, now)
+        watch.request_time = min(watch.request_time, now)
         watch.ping_time = now + timeout * min(1, watch.ping_count / 4)
         watch.suspicion_time = min(watch.suspicion_time, now + timeout)
         self.send_ping(peer)

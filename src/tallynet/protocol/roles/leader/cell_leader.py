@@ -349,6 +349,7 @@ class CellLeader:
             for holder in self._cell.holders:
                 if holder not in self._detector.suspected:
                     self._outbox.send_message(holder, request)
+                    self._detector.expect_reply(holder)
 
     def _is_leader_silent(self) -> bool:
         vote_count = len(self._store.fragments)
