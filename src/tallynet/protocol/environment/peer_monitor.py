@@ -151,7 +151,9 @@ class PeerMonitor:
         """Return how `peer` was last lost. Suspicions without a message between them count once."""
         return self._table.get_record(peer).disconnection
 
-    def watch_peer(self, peer: int, wait_start: float = math.inf, is_optional: bool = False) -> bool:
+    def watch_peer(
+        self, peer: int, wait_start: float = math.inf, is_optional: bool = False
+    ) -> bool:
         """Watch `peer` for the next few ticks. Return whether it is believed to be reachable.
 
         `wait_start` is for a wait that began before the watch. A suspected peer is pinged at once,

@@ -29,7 +29,9 @@ class SuspectPings:
         """Return those that may be pinged now. The least recently pinged ones go first."""
         now = self._clock.now
         refill_count = (now - self._refill_time) * self._tokens_per_second
-        self._token_count = max(self._token_count, min(self._token_count + refill_count, BURST_COUNT))
+        self._token_count = max(
+            self._token_count, min(self._token_count + refill_count, BURST_COUNT)
+        )
         self._refill_time = now
         ordered = sorted(peers, key=lambda peer: self._table.get_record(peer).ping_time)
         selected = ordered[: int(self._token_count)]

@@ -39,6 +39,9 @@ class Role(Protocol):
     def get_priority(self) -> Priority:
         """Return `POLLING` or `PROPOSING` during such a phase, and otherwise `NONE`."""
 
+    def estimate_rival_delay(self) -> float:
+        """Return how long the answer of a running rival can wait behind its own data."""
+
     def list_followers(self) -> Iterable[int]:
         """Return the peers that are told when this one has become the incumbent."""
 
@@ -242,6 +245,7 @@ class Election:
             replace(request, candidate=sender, is_forwarded=True),
             peers if priority < request.priority else [],
             priority,
+            self._get_role().estimate_rival_delay(),
         )
         self.check_timeouts()
 
@@ -286,6 +290,7 @@ class Election:
         electors = list(dict.fromkeys([*self._electors, self._index]))
         # After a preemption, the electors may seem silent only until a heal has reconnected them.
         seconds = self._timing.ping_interval_seconds if self._had_ballot else 0.0
+        seconds = max(seconds, self._get_role().estimate_rival_delay())
         self._pre_vote = PreVote(
             self._environment, self._detector, request, electors, min_silence_seconds=seconds
         )

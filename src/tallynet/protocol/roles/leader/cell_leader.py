@@ -147,6 +147,9 @@ class CellLeader:
     def get_priority(self) -> Priority:
         return Priority.POLLING if self._log.is_preparing else Priority.NONE
 
+    def estimate_rival_delay(self) -> float:
+        return 0.0
+
     def list_followers(self) -> PeerSet:
         proposers = self._router.iterate_candidates(self._router.top_level, self._cell.index)
         peers = self._presence.acceptors | PeerSet.from_indices(itertools.islice(proposers, 2))

@@ -150,6 +150,12 @@ class Proposer:
             return Priority.PROPOSING
         return Priority.NONE if self._builder.is_poll_complete else Priority.POLLING
 
+    def estimate_rival_delay(self) -> float:
+        """The sender of large labels sends them again to each substitute of a lost relay."""
+        timing = self._timing
+        seconds = compute_chunk_wait(timing.initial_hedge_timeout_seconds, self._relay.tail_count)
+        return min(seconds, timing.ping_interval_seconds)
+
     def list_followers(self) -> list[int]:
         return self._router.list_top_senders()
 

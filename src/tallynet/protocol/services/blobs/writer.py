@@ -136,7 +136,11 @@ class BlobWriter:
         height, detector = self._history.height, self._detector
         confirmed = {p: item.indices for p, item in write.receipts.items() if item.height >= height}
         shares = get_writing_keepers(self._history).assign_shares(
-            lambda p: p in confirmed or p not in detector.suspected or detector.watch_peer(p, is_optional=True)
+            lambda p: (
+                p in confirmed
+                or p not in detector.suspected
+                or detector.watch_peer(p, is_optional=True)
+            )
         )
         if write.is_manifest:  # each keeper needs it to know what it lacks
             shares = dict.fromkeys(shares, WHOLE)
