@@ -41,6 +41,9 @@ MAX_HEDGED_UPLOAD_COUNT = 2
 # An overload fails all delegates at once, and the leader of a large cell cannot replace them. So
 # a voter turns to it only after one failed delegate for each so many holders.
 HOLDERS_PER_FAILURE = 24
+# The substitute for the delegate of a large vote is the fastest of so many holders that answers.
+SUBSTITUTE_CHOICE_COUNT = 16
+SUBSTITUTE_PING_COUNT = 4
 
 
 class Uploader:
@@ -119,6 +122,8 @@ class Uploader:
                 self._iterate_delegates(is_small), self._upload_time
             )
             assert delegate is not None
+            if not (is_hedged or self._check_presence(delegate)):
+                return
             self._bases.remove_base((self._index, self._delegate))
         self._delegate, self._session = delegate, self._detector.get_session(delegate)
         is_cut_off = delegate == self._index and needs_delegate(self._member, self._cell)
@@ -208,6 +213,16 @@ class Uploader:
         self._bases.add_base(route, self._height, upload.vote_id, vector)
         return upload
 
+    def _check_presence(self, delegate: int) -> bool:
+        """A large upload to a silent peer would delay the next one, so `delegate` answers first."""
+        detector, now = self._detector, self._clock.now
+        start_time = now - self._timing.ping_interval_seconds
+        if delegate == self._index or detector.was_heard_since(delegate, start_time):
+            return True
+        detector.ping_peers(itertools.islice(self._iterate_delegates(False), SUBSTITUTE_PING_COUNT))
+        self._clock.schedule_check(now + detector.hedge_timeout_seconds / 4)
+        return False
+
     def _has_delegate_returned(self) -> bool:
         """Only the first two count: the first holder to return is the leader, for all voters."""
         detector, time = self._detector, self._cut_off_time
@@ -248,6 +263,10 @@ class Uploader:
         candidates = iterate_delegates(self._layout, self._cell, self._height, self._index)
         delegates = (peer for peer in candidates if peer not in self._failed_delegates)
         if needs_delegate(self._member, self._cell) or self._index in self._failed_delegates:
+            if self._upload_count and not is_small:  # a slow holder needs seconds for its fragments
+                get_rate = self._layout.placement.get_rate
+                nearest = itertools.islice(delegates, SUBSTITUTE_CHOICE_COUNT)
+                yield from sorted(nearest, key=lambda peer: -get_rate(peer).bit_length())
             yield from delegates
         elif (is_small or has_low_bandwidth(self._member)) and (
             self._index in self._disperser.delegates
