@@ -354,11 +354,16 @@ class Disperser:
         """Whoever sends the last fragment also sends the standbys their slices."""
         cell, sender = self._cell, self._sender
         absent = (self._absent | self._detector.suspected) & cell.rule.members
+        substitutes = [item for item in _list_substitutes(cell, absent) if item[0] in indices]
+        # A large fragment that has a substitute does not also go to a holder that the leader misses.
+        is_large = substitutes and not is_worth_batching(dispersal.fragments)
+        skipped = {i for i, _ in substitutes if is_large and cell.holders[i] in self._absent}
+        dispersal.unsent_indices |= skipped
         for index in indices:
-            sender.queue_fragment(dispersal, index, cell.holders[index])
-        for index, holder in _list_substitutes(cell, absent):
-            if index in indices:
-                sender.queue_copy(dispersal, index, holder)
+            if index not in skipped:
+                sender.queue_fragment(dispersal, index, cell.holders[index])
+        for index, holder in substitutes:
+            sender.queue_copy(dispersal, index, holder)
         is_burst = self._clock.now <= self._burst_end_time + self._timing.tick_interval_seconds
         is_small = is_replicated(max(map(len, dispersal.fragments)), cell.slice_count)
         if len(cell.holders) - 1 in indices and is_small and not is_burst:
