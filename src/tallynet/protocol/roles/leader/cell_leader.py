@@ -289,6 +289,7 @@ class CellLeader:
         if is_blocked or self._has_stale_suspicions():
             self._redirection_time = self._clock.now + self._timing.ping_interval_seconds
         if proposed is not None and not is_blocked:
+            self._tracker.request_returned_fragments(proposed.admissions)
             if self._clock.check_deadline(self._redirection_time):
                 self._tracker.request_missing_fragments(proposed.admissions)
                 if self._store.allows_hedges and not missing - self._detector.suspected:

@@ -33,6 +33,7 @@ class _Receipts:
     progress_time: float = 0.0
     stall_count: int = 0
     is_hedged: bool = False
+    requested_bitmap: int = 0  # of the fragments that `request_returned_fragments` has asked for
 
 
 class DispersalTracker:
@@ -54,6 +55,7 @@ class DispersalTracker:
         self.is_compact = True  # whether one receipt may cover several votes
         self.progress_time = -math.inf  # of the last new announcement or receipt
         self.request_time = -math.inf  # of the last request to disperse fragments again
+        self._return_time = -math.inf  # when a holder has last joined `_returned_bitmap`
         self._height = height
         self._cell = cell
         self._fragment_indices = {holder: index for index, holder in enumerate(cell.holders)}
@@ -63,6 +65,8 @@ class DispersalTracker:
         self._request = PendingRequest(detector)
         self._unreachable = NO_PEERS
         self._reachable_bitmap = (1 << len(cell.holders)) - 1
+        self._returned_bitmap = 0  # of the holders that were unreachable, and have sent receipts
+        self._absent_bitmap = 0  # of those that were unreachable, and have sent none since
         self._placements: FragmentHolders = dict(enumerate(cell.holders))
 
     def add_announcement(self, voter: int, vote_id: VoteId, announcer: int) -> None:
@@ -102,6 +106,10 @@ class DispersalTracker:
     def handle_receipts(self, sender: int, message: Receipts) -> None:
         if sender not in self._fragment_indices:
             raise RemoteProtocolError(f"peer {sender} is no holder of cell {self._cell.index}")
+        if (bit := 1 << self._fragment_indices[sender]) & self._absent_bitmap:
+            self._absent_bitmap ^= bit
+            self._returned_bitmap |= bit
+            self._return_time = self._clock.now
         for receipt in message.receipts:
             self._check_receipt(sender, receipt)
 
@@ -195,6 +203,36 @@ class DispersalTracker:
             self._outbox.send_message(announcer, request)
             self.request_time = self._clock.now
 
+    def request_returned_fragments(self, admitted: Admissions) -> None:
+        """After a heal, ask at once for the fragments that the returned holders have missed.
+
+        It moves no fragment to another holder, so it need not wait for the last of them.
+        """
+        self._update_placements()
+        holders, returned = self._cell.holders, self._returned_bitmap
+        if returned.bit_count() <= len(holders) - self._cell.required_fragment_count:
+            return
+        # The receipts of one batch arrive within this time.
+        if not self._clock.check_deadline(self._return_time + self._detector.hedge_timeout_seconds):
+            return
+        if self._clock.now > self._return_time + self._timing.max_retry_delay_seconds:
+            self._returned_bitmap = 0
+            return
+        for voter in self.list_pending_voters(admitted):
+            vote_id, announcer = self.uncommitted[voter]
+            receipts = self._receipts[voter, vote_id]
+            bitmap = self._reachable_bitmap & ~self._absent_bitmap & ~receipts.requested_bitmap
+            bitmap &= ~self._get_durable_bitmap(receipts)
+            is_reported = (
+                self._clock.now >= receipts.progress_time + self._detector.hedge_timeout_seconds
+            )
+            if bitmap and receipts.own_bitmap and is_reported:
+                receipts.requested_bitmap |= bitmap
+                receipts.progress_time = self.request_time = self._clock.now
+                placements = {i: holder for i, holder in enumerate(holders) if bitmap >> i & 1}
+                request = DispersalRequest(self._height, voter, vote_id, placements, NO_PEERS)
+                self._outbox.send_message(announcer, request)
+
     def hedge_last_votes(self, admitted: Admissions) -> None:
         """Ask once for the fragments that the cell's last votes lack, long before any suspicion.
 
@@ -265,3 +303,5 @@ class DispersalTracker:
         self._placements = self._cell.assign_fragments(unreachable)
         indices = self._fragment_indices.items()
         self._reachable_bitmap = sum(1 << i for holder, i in indices if holder not in unreachable)
+        self._absent_bitmap |= ((1 << len(self._cell.holders)) - 1) ^ self._reachable_bitmap
+        self._returned_bitmap &= self._reachable_bitmap
