@@ -18,6 +18,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from tallynet.consensus.messages import NO_BALLOT, Ballot
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
@@ -93,6 +94,7 @@ class Election:
         self._blocked_time = math.inf  # since when this peer finds no quorum
         self._return_time = -math.inf  # when such a period last ended
         self._granted_peer: int | None = None
+        self._suspected = NO_PEERS  # at this leader's last check
         self._redirected_peers: set[int] = set()
         self._refusal_time = math.inf  # when the present ballot first delayed a required rival
 
@@ -162,6 +164,7 @@ class Election:
         )
         if self._is_leading:
             self._has_request = False
+            self._notify_returned_followers()
         elif self._has_request or is_next:
             self._start_pre_vote(Priority.CANDIDATE)
         return self._is_leading
@@ -275,6 +278,15 @@ class Election:
         if self._cell is None:
             return self._epoch.layout.iterate_proposers(self._height)
         return self._cell.iterate_leaders(self._height)
+
+    def _notify_returned_followers(self) -> None:
+        """A peer that was cut off during the election still follows another candidate, or is one."""
+        detector = self._detector
+        returned, self._suspected = self._suspected - detector.suspected, detector.suspected
+        if returned and self._incumbent != NO_BALLOT and self._is_first:
+            followers = itertools.chain(self._electors, self._get_role().list_followers())
+            for peer in returned & PeerSet.from_indices(followers):
+                self._send_notice(peer)
 
     def _start_pre_vote(self, priority: Priority) -> None:
         if self._pre_vote is not None or self._is_resigning or not self._is_server:
