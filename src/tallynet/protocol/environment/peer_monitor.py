@@ -292,7 +292,7 @@ class PeerMonitor:
         )
         own_state = not self._has_labels, overload_seconds, self._outage.remaining_seconds
         self._outbox.send_message(sender, Pong(height, request_id, padding, *own_state))
-        # After a heal each side suspects the other. The pong ends one suspicion, and this the other.
+        # After a heal each side suspects the other. The pong ends only one of these suspicions.
         is_awaited = sender in self.suspected and sender in self._watches
         start_time = self._clock.now - self._timing.initial_hedge_timeout_seconds
         if is_awaited and self.get_ping_time(sender) < start_time:

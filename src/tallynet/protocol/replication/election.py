@@ -280,7 +280,7 @@ class Election:
         return self._cell.iterate_leaders(self._height)
 
     def _notify_returned_followers(self) -> None:
-        """A peer that was cut off during the election still follows another candidate, or is one."""
+        """A peer that was cut off during the election still follows another candidate."""
         detector = self._detector
         returned, self._suspected = self._suspected - detector.suspected, detector.suspected
         if returned and self._incumbent != NO_BALLOT and self._is_first:

@@ -72,7 +72,7 @@ class DispersalTracker:
     def add_announcement(self, voter: int, vote_id: VoteId, announcer: int) -> None:
         if self.announced.get(voter) != (vote_id, announcer):
             self.announced[voter] = (vote_id, announcer)
-            self.announced_voters |= PeerSet(1 << voter)
+            self.announced_voters |= PeerSet.from_index(voter)
             if voter not in self._committed:
                 self.uncommitted[voter] = (vote_id, announcer)
             self._receipts[voter, vote_id].progress_time = self.progress_time = self._clock.now
@@ -85,7 +85,7 @@ class DispersalTracker:
         for voter, (_, peer) in list(self.uncommitted.items()):
             if peer == announcer and (voter == announcer) == is_own:
                 del self.announced[voter], self.uncommitted[voter]
-                self.announced_voters -= PeerSet(1 << voter)
+                self.announced_voters -= PeerSet.from_index(voter)
 
     def record_commit(self, voters: Iterable[int]) -> None:
         for voter in voters:

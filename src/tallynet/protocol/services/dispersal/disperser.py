@@ -355,7 +355,7 @@ class Disperser:
         cell, sender = self._cell, self._sender
         absent = (self._absent | self._detector.suspected) & cell.rule.members
         substitutes = [item for item in _list_substitutes(cell, absent) if item[0] in indices]
-        # A large fragment that has a substitute does not also go to a holder that the leader misses.
+        # A large fragment goes only to the substitute of a holder that the leader misses.
         is_large = substitutes and not is_worth_batching(dispersal.fragments)
         skipped = {i for i, _ in substitutes if is_large and cell.holders[i] in self._absent}
         dispersal.unsent_indices |= skipped
