@@ -62,3 +62,12 @@ def test_cancelled_group_runs_no_further_step():
     harness.submit_work("a", 2, is_urgent=True).cancel_steps()
     assert harness.run_check() == ""
     assert harness.clock.deadline == float("inf")
+
+
+def test_events_between_two_checks_share_a_spent_budget():
+    harness = Harness()
+    for index, name in enumerate("abc"):
+        harness.clock.advance_time(index * EVENT_BUDGET_SECONDS)
+        harness.submit_work(name, 1, is_urgent=True)
+    assert harness.log == ["a"]
+    assert sorted("".join(harness.run_check() for _ in range(3))) == ["b", "c"]

@@ -17,6 +17,11 @@ MAX_STEP_ENTRY_COUNT = 2**18
 SCAN_NANOSECONDS = 6  # hashing, electing labels, or copying
 MERGE_NANOSECONDS = 20
 CODEC_NANOSECONDS = 60  # encoding or decoding
+CODEC_CALL_NANOSECONDS = 500_000  # for a page of any size
+
+
+def estimate_codec_nanoseconds(entry_count: int) -> int:
+    return CODEC_CALL_NANOSECONDS + CODEC_NANOSECONDS * entry_count
 
 
 def run_steps(steps: Steps[_Result]) -> _Result:

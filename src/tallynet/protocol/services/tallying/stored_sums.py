@@ -15,7 +15,7 @@ from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.services.tallying.work_queue import WorkGroup, WorkGroupFactory
 from tallynet.tally.histogram import Tally
 from tallynet.tally.paged_tally import PagedTally
-from tallynet.tally.steps import CODEC_NANOSECONDS, Steps
+from tallynet.tally.steps import Steps, estimate_codec_nanoseconds
 
 MAX_LOADING_PART_COUNT = 8  # for each read: those that are being fetched or decoded
 
@@ -59,7 +59,7 @@ def encode_parts(
         part, part_blobs = encode_part(page, writer)
         parts.append(part)
         blobs += part_blobs
-        yield CODEC_NANOSECONDS * len(page.classes)
+        yield estimate_codec_nanoseconds(len(page.classes))
     return tuple(parts), blobs
 
 
@@ -160,7 +160,7 @@ class StoredSums:
             tally = state.tallies[part] = decode_part(part, blobs, voter_count, settings)
             self._outbox.notify_progress()
             self._clock.schedule_check(self._clock.now)
-            yield CODEC_NANOSECONDS * len(tally.classes)
+            yield estimate_codec_nanoseconds(len(tally.classes))
 
         state.tallies[part] = None
         state.work.submit_steps(decode_blobs())

@@ -18,7 +18,7 @@ from tallynet.protocol.services.tallying.task_output import Output, encode_outpu
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.protocol.services.tallying.work_queue import WorkGroup
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.steps import CODEC_NANOSECONDS, Steps
+from tallynet.tally.steps import Steps, estimate_codec_nanoseconds
 
 
 class OutputPublisher:
@@ -117,4 +117,4 @@ class OutputPublisher:
         self._outbox.send_message(peer, replace(result, **fields))
         if self._plan.is_current:
             self._outbox.send_trailer(peer)
-        yield 0 if page.tally is None else CODEC_NANOSECONDS * page.tally.entry_count
+        yield 0 if page.tally is None else estimate_codec_nanoseconds(page.tally.entry_count)

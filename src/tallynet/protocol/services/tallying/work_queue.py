@@ -11,7 +11,8 @@ from collections.abc import Callable
 from tallynet.protocol.environment.clock import Clock
 from tallynet.tally.steps import Steps
 
-# An event starts no further step after this much estimated CPU time.
+# No further step starts after this much estimated CPU time, until the next check. One iteration of
+# the event loop can have many events, but has only one check.
 EVENT_BUDGET_SECONDS = 0.01
 RESUME_DELAY_SECONDS = 0.001
 
@@ -40,19 +41,16 @@ class WorkQueue:
         self._clock = clock
         self._groups: dict[WorkGroup, bool] = {}  # whether each must wait for the next check
         self._is_running = False
-        self._event_time = -math.inf
-        self._spent_seconds = 0.0  # in the event at `_event_time`
+        self._spent_seconds = 0.0  # since the last check
         self._background_time = -math.inf  # the earliest for a group that is not urgent
 
     def add_group(self, group: WorkGroup) -> None:
         self._groups.setdefault(group, False)
-        if self._clock.now != self._event_time:
-            self._event_time, self._spent_seconds = self._clock.now, 0.0
         if not self._is_running:
             self._run_steps()
 
     def check_timeouts(self) -> None:
-        self._event_time, self._spent_seconds = self._clock.now, 0.0
+        self._spent_seconds = 0.0
         if self._groups:
             is_paused = self._clock.now < self._background_time
             self._groups = {group: is_paused and not group.is_urgent() for group in self._groups}
