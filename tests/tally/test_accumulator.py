@@ -1,5 +1,6 @@
 """Paged tallies and their running sum, against counting all votes at once."""
 
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -11,6 +12,7 @@ from tallynet.tally.histogram import Tally, count_votes, merge_tallies
 from tallynet.tally.labels import elect_labels
 from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.steps import MERGE_NANOSECONDS, run_steps
+from tallynet.tally.stored_codec import encode_stored_tally
 
 STEP_ENTRY_COUNT = 40
 
@@ -87,3 +89,26 @@ def test_incompatible_tallies_are_rejected():
         PagedTally.from_parts([count_pages(votes, 0), count_pages(votes, 4)])
     with pytest.raises(ValueError, match="a tally of 1 voters"):
         PagedTally.from_parts([count_pages(votes, 0), count_pages(votes[:1], 3)])
+
+
+@pytest.mark.parametrize(
+    ("class_offset", "vote_count", "entry_bytes"),
+    [(0, 1, 4), (2**15, 1, 6), (0, 2**15, 6), (2**15, 2**16, 8)],
+)
+def test_large_sum_is_narrowed_where_its_values_fit(class_offset, vote_count, entry_bytes):
+    votes = class_offset + np.random.default_rng(0).integers(90, size=(30, 20), dtype=np.int32)
+    accumulator, expected = Accumulator(0, 20), count_votes(votes, 0)
+    for vote in votes:
+        tally = count_votes(vote[None], 0)
+        tally = replace(tally, voter_count=vote_count, counts=tally.counts * vote_count)
+        run_steps(accumulator.add_tally(PagedTally.from_tally(tally)))
+    expected = replace(expected, voter_count=30 * vote_count, counts=expected.counts * vote_count)
+
+    total = run_steps(accumulator.compute_total())
+
+    assert {page.classes.itemsize + page.counts.itemsize for page in total.pages} == {entry_bytes}
+    assert total.join_pages() == expected
+    assert np.array_equal(run_steps(total.elect_labels(20, 1)).vector, expected.compute_labels())
+    for page in total.pages:
+        wide_page = expected.select_rows(page.start, page.stop)
+        assert encode_stored_tally(page) == encode_stored_tally(wide_page)

@@ -44,7 +44,7 @@ class FinalRound:
 
 
 def _split_rows(tally: Tally) -> list[reference.Row]:
-    entries = np.array([tally.classes, tally.counts])
+    entries = np.array([tally.classes, tally.counts], np.int32)
     return [entries[:, start:stop] for start, stop in pairwise(tally.row_offsets.tolist())]
 
 

@@ -1,8 +1,8 @@
 """The running sum of tallies over one range of probes.
 
-Added tallies wait until they have as many entries as the sum, and are then merged into it, page by
-page. So an added entry costs a constant time, and memory is a small multiple of the sum's size,
-however many votes it has.
+Added tallies wait until they have half as many entries as the sum, and are then merged into it,
+page by page. So an added entry costs a constant time, and memory is a small multiple of the sum's
+size, however many votes it has. Its pages are narrowed, which halves that size.
 """
 
 from collections.abc import Sequence
@@ -48,7 +48,7 @@ class Accumulator:
         self.voter_count += tally.voter_count
         self.checksum += checksum
         minimum = _MINIMUM_MERGE_STEP_COUNT * steps.MAX_STEP_ENTRY_COUNT
-        if self._waiting_entry_count > max(self._merged_entry_count, minimum):
+        if self._waiting_entry_count > max(self._merged_entry_count // 2, minimum):
             yield from self._merge_pages()
 
     def subtract_tally(self, tally: PagedTally, checksum: int = 0) -> Steps[None]:
@@ -74,7 +74,7 @@ class Accumulator:
             yield page.stop - page.start
         offsets, merged = compute_boundaries(row_lengths), []
         for start, stop in iterate_page_ranges(offsets, self.start, steps.MAX_STEP_ENTRY_COUNT):
-            merged.append(merge_rows(self._pages, start, stop, self.voter_count))
+            merged.append(merge_rows(self._pages, start, stop, self.voter_count).narrow_entries())
             self._pages = [page for page in self._pages if page.stop > stop]  # frees the others
             yield MERGE_NANOSECONDS * int(offsets[stop - self.start] - offsets[start - self.start])
         self._pages, self._tally_count, self._waiting_entry_count = merged, 1, 0

@@ -29,6 +29,8 @@ def encode_fragments(slices: Sequence[bytes], fragment_count: int) -> list[bytes
     """Return `slices`, followed by parity up to `fragment_count` fragments in all."""
     slice_count = len(slices)
     _check_counts(slice_count, fragment_count)
+    if slice_count == 1:  # the polynomial is constant, so all parity can share one object
+        return [*slices, *[slices[0] + _TERMINATOR] * (fragment_count - 1)]
     return [*slices, *_interpolate_shards(_pad_slices(slices), range(slice_count, fragment_count))]
 
 

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain, pairwise
 
 import numpy as np
@@ -13,10 +13,12 @@ from tallynet.tally.vector import (
     ABSTAIN,
     CountExponents,
     IntegerArray,
+    Integers,
     Vector,
     find_run_boundaries,
 )
 
+_INT16_MAXIMUM = 2**15 - 1
 _INT32_BITS = 31
 _INT64_BITS = 63
 _CLASS_MASK = (1 << _INT32_BITS) - 1
@@ -27,15 +29,16 @@ class Tally:
     """count[probe, class] of `voter_count` voters for the probes `start` to `stop` - 1.
 
     The arrays are read-only and in CSR form: the entries of probe `start` + i are
-    `row_offsets[i]:row_offsets[i + 1]`, with ascending `classes` and positive `counts`.
+    `row_offsets[i]:row_offsets[i + 1]`, with ascending `classes` and positive `counts`. Both are
+    int32, or narrower after `narrow_entries`.
     """
 
     start: int
     stop: int
     voter_count: int
     row_offsets: IntegerArray
-    classes: NDArray[np.int32]
-    counts: NDArray[np.int32]
+    classes: Integers
+    counts: Integers
 
     def __post_init__(self) -> None:
         for array in (self.row_offsets, self.classes, self.counts):
@@ -64,6 +67,10 @@ class Tally:
         classes, counts = self.classes[entries], self.counts[entries]
         return Tally(start, stop, self.voter_count, offsets - offsets[0], classes, counts)
 
+    def narrow_entries(self) -> "Tally":
+        """Return an equal tally, whose arrays are int16 if their values fit."""
+        return replace(self, classes=_narrow_array(self.classes), counts=_narrow_array(self.counts))
+
     def compute_labels(
         self, first_averaged_probe: int | None = None, minimum_votes: int = 1
     ) -> Vector:
@@ -90,7 +97,7 @@ class Tally:
         label_counts = np.zeros(len(labels), np.int64)
         rows = self.row_lengths.nonzero()[0]
         counts = self.counts.astype(np.int64)
-        scores = (counts << _INT32_BITS) | (_CLASS_MASK - self.classes)
+        scores = (counts << _INT32_BITS) | (np.int32(_CLASS_MASK) - self.classes)
         best_scores = np.maximum.reduceat(scores, self.row_offsets[rows])
         labels[rows], label_counts[rows] = ~best_scores & _CLASS_MASK, best_scores >> _INT32_BITS
         if first_averaged_probe is not None and first_averaged_probe < self.stop:
@@ -111,6 +118,11 @@ class Tally:
         4. The count of each entry, in CSR order.
         """
         return run_steps(hash_pages([self]))
+
+
+def _narrow_array(values: Integers) -> Integers:
+    """No value may be negative."""
+    return values.astype(np.int16) if values.max(initial=0) <= _INT16_MAXIMUM else values
 
 
 def hash_pages(pages: Sequence[Tally]) -> Steps[bytes]:
@@ -177,7 +189,7 @@ def merge_rows(tallies: Sequence[Tally], start: int, stop: int, voter_count: int
     count_mask = (1 << count_bits) - 1
     entries |= (np.concatenate(rows) << class_bits).repeat(np.concatenate(lengths))
     entries <<= count_bits
-    entries |= np.concatenate(counts) & count_mask
+    entries |= np.concatenate(counts, dtype=np.int32) & count_mask
     entries.sort()
     # Sums are taken modulo 2^`count_bits`, so neither the other fields nor an overflow matter.
     sums = entries.astype(np.uint32).cumsum(dtype=np.uint32)
@@ -208,6 +220,6 @@ def concatenate_tallies(tallies: Sequence[Tally]) -> Tally:
         tallies[-1].stop,
         voter_counts.pop(),
         np.concatenate([[0], *(tally.row_lengths for tally in tallies)]).cumsum(),
-        np.concatenate([tally.classes for tally in tallies]),
-        np.concatenate([tally.counts for tally in tallies]),
+        np.concatenate([tally.classes for tally in tallies], dtype=np.int32),
+        np.concatenate([tally.counts for tally in tallies], dtype=np.int32),
     )

@@ -48,7 +48,7 @@ class ClassRanking:
         differences[:-1] += self._ranked_classes
         return differences
 
-    def get_ranks(self, classes: Vector) -> Vector:
+    def get_ranks(self, classes: Integers) -> Vector:
         return self._ranks_by_class.take(classes)
 
     def get_classes(self, ranks: Integers) -> Vector:

@@ -12,6 +12,7 @@ from tallynet.runtime.api.connection import MAX_SMALL_BODY_BYTES
 from tallynet.runtime.tasks import run_in_thread
 from tallynet.tally.paged_tally import PagedTally
 
+_ENTRY_BYTES = 8  # a class and a count, as int32
 _MAX_OVERHEAD_BYTES = 4_096  # of the archive and its arrays' headers
 
 
@@ -45,8 +46,8 @@ class NpzEncoder:
 
 def estimate_body_bytes(tally: PagedTally | None = None) -> int:
     pages = () if tally is None else tally.pages
-    arrays = (array for page in pages for array in (page.row_offsets, page.classes, page.counts))
-    return _MAX_OVERHEAD_BYTES + sum(array.nbytes for array in arrays)
+    sizes = (page.row_offsets.nbytes + _ENTRY_BYTES * len(page.classes) for page in pages)
+    return _MAX_OVERHEAD_BYTES + sum(sizes)
 
 
 def _encode_npz(class_count: int, paged: PagedTally | None) -> memoryview:
@@ -58,7 +59,7 @@ def _encode_npz(class_count: int, paged: PagedTally | None) -> memoryview:
         format=b"csr",
         shape=np.array([len(row_offsets) - 1, class_count]),
         indptr=row_offsets,
-        indices=no_entries if tally is None else tally.classes,
-        data=no_entries if tally is None else tally.counts,
+        indices=no_entries if tally is None else tally.classes.astype(np.int32, copy=False),
+        data=no_entries if tally is None else tally.counts.astype(np.int32, copy=False),
     )
     return memoryview(output.getvalue())

@@ -87,6 +87,7 @@ class HeightCounts:
         self._on_fragments = lambda: None
         for counter in self._counters.values():
             counter.cancel_counting()
+        self._counters, self.tallies = {}, {}
 
     def _add_votes(self, votes: list[VoteKey]) -> None:
         for counter in list(self._counters.values()):

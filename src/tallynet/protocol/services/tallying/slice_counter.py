@@ -192,6 +192,8 @@ class SliceCounter:
         if self._buffer is not None and self._buffer.voter_count:
             key_count, tally = self._buffer.key_count, self._buffer.take_tally()
             yield MERGE_NANOSECONDS * key_count // 2
+            if key_count > steps.MAX_STEP_ENTRY_COUNT:  # it may wait long for a merge
+                tally = tally.narrow_entries()
             yield from self._accumulator.add_tally(PagedTally.from_tally(tally))
 
     def _subtract_votes(self, votes: list[VoteKey], cost: int) -> Steps[None]:

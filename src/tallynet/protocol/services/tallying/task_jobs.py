@@ -82,6 +82,11 @@ class JobTable:
                 if not self.waiting_jobs[edge]:
                     self.buffers.pop(edge, None)
 
+    def clear_jobs(self) -> None:
+        self.jobs.clear()
+        self.waiting_jobs.clear()
+        self.buffers.clear()
+
     def take_waiting_jobs(self, edge: Edge) -> list[Job]:
         """Call it once the input `edge` is complete."""
         self.buffers.pop(edge, None)

@@ -108,7 +108,10 @@ class TaskRunner:
         )
 
     def close(self) -> None:
+        """Also free the tallies, which reference cycles would keep until a full collection."""
         self._work.cancel_steps()
+        self._count_tasks.counters.clear()
+        self._table.clear_jobs()
 
     def handle_new_height(self) -> None:
         """A decision can change the keepers, so each blob of a fold must be confirmed again.
