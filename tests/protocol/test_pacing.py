@@ -27,6 +27,7 @@ def disperse_vote(uplink_kbps, slice_bytes, vote_count=1):
         codec,
         UploadBases(parts.environment, parts.history),
         lambda *_: None,
+        lambda *_: None,
         lambda: True,
         lambda: True,
     )

@@ -141,6 +141,7 @@ class Attempt:
             height_state.codec,
             bases,
             height_state.reconstruction.add_vote,
+            height_state.reconstruction.discard_vote,
             lambda: self.holder.needs_replicas,
             lambda: self.holder.is_voting_ending,
         )

@@ -207,7 +207,10 @@ class SliceStandby:
         }
 
     def _fill_gaps(self, slice_index: int, assignment: _Assignment) -> None:
-        """A short round needs no standby."""
+        """A short round needs no standby. With one slice, any fragment is the whole vote."""
+        if self._cell.slice_count == 1:
+            stored, gaps = self._store.fragments, assignment.gap_times.items()
+            assignment.gap_times = {vote: time for vote, time in gaps if not stored.get(vote)}
         assignment.gap_times = self._update_gap_times(slice_index, assignment, assignment.gap_times)
         if assignment.executor == self._index:
             self._pull_slices(slice_index, assignment, self._detector.hedge_timeout_seconds)

@@ -13,6 +13,7 @@ over in the same way. That lowers the highest upload; see journal/decisions/disp
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Collection, Mapping
 from functools import cached_property, lru_cache
 from typing import NamedTuple
@@ -90,6 +91,7 @@ class Disperser:
         codec: VectorCodec,
         bases: UploadBases,
         on_vote: Callable[[int, VoteId, list[bytes]], None],
+        on_eviction: Callable[[int, VoteId], None],
         needs_replicas: Callable[[], bool],
         is_voting_ending: Callable[[], bool],
     ) -> None:
@@ -99,6 +101,7 @@ class Disperser:
         self._timing = environment.identity.timing
         self._detector = detector
         self._on_vote = on_vote
+        self._on_eviction = on_eviction
         self._needs_replicas = needs_replicas
         self._is_voting_ending = is_voting_ending
         self._epoch = epoch
@@ -106,6 +109,7 @@ class Disperser:
         self._codec = codec
         self._bases = bases
         self._dispersals: dict[int, Dispersal] = {}  # by voter
+        self._phone_dispersals: deque[Dispersal] = deque()  # oldest first
         self._absent = NO_PEERS  # according to the cell's leader
         self._burst_end_time = math.inf  # finite once a vote of the cell has been seen
         self._batch: list[Dispersal] = []  # not queued yet
@@ -227,12 +231,25 @@ class Disperser:
             raise RemoteProtocolError(f"the vote of phone {voter} does not fit cell {cell.index}")
         if (previous := self._dispersals.get(voter)) is not None and previous.vote_id == vote_id:
             return  # the leader asks for any fragment that is missing
-        if gateway == self._index:
-            self.disperse_vote(voter, vote_id, upload.slices, fragments=upload.fragments)
-        elif decode_vote(self._codec, upload.slices, vote_id) is None:
+        is_own = gateway == self._index
+        if not is_own and decode_vote(self._codec, upload.slices, vote_id) is None:
             self._outbox.count_mark(Mark.UPLOAD_REFUSED)
-        else:
-            self.disperse_vote(voter, vote_id, upload.slices)
+            return
+        self._evict_phone_votes()
+        fragments = upload.fragments if is_own else None
+        self.disperse_vote(voter, vote_id, upload.slices, fragments=fragments)
+        self._phone_dispersals.append(self._dispersals[voter])
+
+    def _evict_phone_votes(self) -> None:
+        """Keep each for one request of the leader. After a later one, its gateway uploads again."""
+        dispersals = self._phone_dispersals
+        sent_time = self._clock.now - self._timing.max_retry_delay_seconds
+        while dispersals and not self._is_queued(oldest := dispersals[0]):
+            if oldest.sent_time > sent_time:
+                return
+            if self._dispersals.get(dispersals.popleft().voter) is oldest:
+                del self._dispersals[oldest.voter]
+            self._on_eviction(oldest.voter, oldest.vote_id)
 
     def _decode_upload(self, sender: int, upload: Upload) -> Vector | None:
         """An admitted vote that no holder can count would cost the attempt."""

@@ -106,6 +106,9 @@ class FragmentReconstruction:
         """Keep a vote that this peer disperses, so that it need not be rebuilt."""
         self._dispersed[voter, vote_id] = fragments
 
+    def discard_vote(self, voter: int, vote_id: VoteId) -> None:
+        self._dispersed.pop((voter, vote_id), None)
+
     def request_fragment(
         self, voter: int, vote_id: VoteId, fragment_index: int, unreachable: PeerSet
     ) -> PeerSet | None:
