@@ -36,6 +36,7 @@ from tallynet.protocol.messages.reports import (
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.margins import count_required_holders
+from tallynet.protocol.placement.placement import has_low_bandwidth
 from tallynet.protocol.records.cell_log import (
     Admissions,
     CellEntry,
@@ -58,6 +59,10 @@ from tallynet.protocol.roles.leader.voter_presence import VoterPresence
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.protocol.services.voter_leases import VoterLeases
+
+# The batch interval is that of a cell of this size. A smaller one may send as many frames a second.
+FULL_HOLDER_COUNT = 96
+MIN_BATCH_INTERVAL_SHARE = 1 / 4  # each batch also costs every holder an fsync
 
 
 class CellLeader:
@@ -139,6 +144,14 @@ class CellLeader:
         progress_time = max(self._tracker.progress_time, self._voting_time)
         return self._clock.now >= progress_time + self._timing.ping_interval_seconds
 
+    @cached_property
+    def _phone_batch_interval_seconds(self) -> float:
+        """A phone stays awake, and keeps its connection, for two batches."""
+        holders, members = self._cell.holders, self._epoch.registry.members
+        share = min(1, max(MIN_BATCH_INTERVAL_SHARE, len(holders) / FULL_HOLDER_COUNT))
+        is_thin = any(has_low_bandwidth(members[holder]) for holder in holders)
+        return self._timing.batch_interval_seconds * (1 if is_thin else share)
+
     def list_waiting_voters(self) -> list[int]:
         """Return the reachable voters whose votes the cell has not admitted."""
         voters = self._tracker.uncommitted
@@ -211,6 +224,7 @@ class CellLeader:
             self._tracker.add_announcement(voter, request.vote_id, announcer=delegate)
             self._phones.add_claim(voter, gateway, delegate)
             self._answer_claims()
+            self._clock.schedule_check(self._clock.now + self._phone_batch_interval_seconds)
 
     def handle_receipts(self, sender: int, receipts: Receipts) -> None:
         self._tracker.handle_receipts(sender, receipts)
@@ -332,6 +346,8 @@ class CellLeader:
         pending, interval = self._list_pending_voters(), self._timing.batch_interval_seconds
         if not (pending or self._presence.has_view_changed):
             return
+        if self._phones.has_requests:
+            interval = self._phone_batch_interval_seconds
         idle_seconds = self._batch_time - max(
             self._tracker.progress_time, self._tracker.request_time
         )

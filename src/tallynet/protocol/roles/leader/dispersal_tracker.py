@@ -187,6 +187,8 @@ class DispersalTracker:
             elif (
                 self._reachable_bitmap.bit_count() < self._cell.required_fragment_count
                 and not is_stalled
+                # A delegate that still awaits a phone's vote would report all of its votes as lost.
+                and (announcer == voter or receipts.own_bitmap)
                 and self._request.is_due(
                     announcer, (voter, self._unreachable), self._timing.demand_lease_seconds
                 )

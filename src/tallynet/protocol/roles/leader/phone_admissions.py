@@ -20,6 +20,10 @@ class PhoneAdmissionReporter:
         self._gateways: dict[int, int] = {}  # by voter: the last one that has asked
         self.claims: dict[int, tuple[int, int]] = {}  # by voter: its gateway and its delegate
 
+    @property
+    def has_requests(self) -> bool:
+        return bool(self._gateways)
+
     def add_request(self, voter: int, gateway: int) -> None:
         self._gateways[voter] = gateway
 

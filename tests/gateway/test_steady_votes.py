@@ -1,0 +1,78 @@
+"""What a steady stream of phones' votes costs the servers, and how long each vote waits."""
+
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.messages.dispersal import StoreFragments, UploadRequest
+from tallynet.protocol.messages.tallying import RestoreRequest
+from tests.gateway.simulated import Fleet
+from tests.simulation.support import count_sent_messages
+
+
+def count_kept_votes(fleet, server):
+    peer = fleet.get_peer(server)
+    attempt, state = peer._attempt, peer._height_states.get_state(peer._attempt.epoch.height)
+    return len(attempt._disperser.voters), len(state.reconstruction._dispersed)
+
+
+def test_small_cell_admits_votes_of_phones_several_times_in_a_batch_interval():
+    fleet = Fleet(phone_count=80)
+    for phone in fleet.phones[:40]:
+        fleet.start_request(phone.index % 7, fleet.build_vote(phone, 1))
+        fleet.advance_time(Timing().batch_interval_seconds / 10)
+
+    entries = fleet.get_peer(0)._attempt.holder._acceptor.state.log.entries
+    assert 8 <= len(entries) <= 16
+
+
+def test_delegate_keeps_only_the_recent_votes_of_phones():
+    fleet = Fleet()
+    fleet.submit_votes(fleet.phones[:8], 1, servers=[2])
+    assert count_kept_votes(fleet, 2) == (8, 8)
+    fleet.advance_time(Timing().max_retry_delay_seconds)
+
+    fleet.submit_votes(fleet.phones[8:10], 1, servers=[2])
+
+    assert count_kept_votes(fleet, 2) == (2, 2)
+    assert len(fleet.run_round(1).counted) == len(fleet.phones)
+
+
+def test_vote_that_is_evicted_before_its_admission_is_uploaded_again():
+    fleet = Fleet()
+    first, second = fleet.phones[:2]
+    fleet.simulation.network.lost_types.add(StoreFragments)
+    answers = fleet.start_request(2, fleet.build_vote(first, 1))
+    fleet.advance_time(1)
+    (dispersal,) = fleet.get_peer(2)._attempt._disperser._phone_dispersals
+    dispersal.sent_time -= Timing().max_retry_delay_seconds
+    fleet.simulation.network.lost_types.clear()
+
+    fleet.start_request(2, fleet.build_vote(second, 1))
+    fleet.advance_time(0.5)
+
+    assert first.index not in fleet.get_peer(2)._attempt._disperser.voters
+    fleet.wait_until(lambda: answers)
+    assert fleet.read_answer(first, answers).code == "200"
+
+
+def test_standby_of_the_only_slice_counts_its_own_fragments():
+    fleet = Fleet()
+    sent_counts = count_sent_messages(fleet.simulation)
+
+    fleet.submit_votes(fleet.phones[:10], 1)
+    fleet.advance_time(5)
+
+    assert not sent_counts[RestoreRequest]
+
+
+def test_lost_holder_withdraws_no_vote_that_its_delegate_still_awaits():
+    fleet = Fleet(server_count=10, phone_count=80, holders_per_cell=5)
+    cell, other_cell = fleet.simulation.chain.epoch.layout.cells
+    phones = [phone for phone in fleet.phones if phone.index in cell.voters]
+    fleet.submit_votes(phones[:1], 1)
+    fleet.simulation.stop_peers(cell.holders[2:3])
+    sent_counts = count_sent_messages(fleet.simulation)
+
+    for phone in phones[1:]:
+        fleet.start_request(other_cell.holders[0], fleet.build_vote(phone, 1))
+        fleet.advance_time(0.1)
+
+    assert not sent_counts[UploadRequest]
