@@ -3,7 +3,8 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+
+from msgspec import Struct, field
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
@@ -25,8 +26,7 @@ PROGRESS_STEP_COUNT = 8
 MAX_SILENT_HOLDER_PERCENT = 25
 
 
-@dataclass(slots=True)
-class _Receipts:
+class _Receipts(Struct, gc=False):  # there is one for each vote of the height
     own_bitmap: int = 0  # of the fragments that their own holder has stored
     # One more fragment for each holder, so that losing a holder loses at most two that count.
     extra_indices: dict[int, int] = field(default_factory=dict)

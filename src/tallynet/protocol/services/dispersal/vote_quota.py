@@ -26,9 +26,9 @@ class VoteQuota:
         self._outbox = environment.outbox
         slice_length = probe_count // slice_count + 1
         self._max_fragment_bytes = _MAX_BYTES_PER_PROBE * slice_length + _MAX_HEADER_BYTES
-        self._vote_ids: defaultdict[int, list[VoteId]] = defaultdict(list)  # by voter
+        self._vote_ids: defaultdict[int, tuple[VoteId, ...]] = defaultdict(tuple)  # by voter
         for voter, vote_id in stored_votes:
-            self._vote_ids[voter].append(vote_id)
+            self._vote_ids[voter] += (vote_id,)
 
     def reserve_vote(self, voter: int, vote_id: VoteId) -> bool:
         """Return whether the vote is within the quota of `voter`, against which it then counts."""
@@ -36,7 +36,7 @@ class VoteQuota:
             if len(vote_ids) >= MAX_VECTORS_PER_VOTER:
                 self._outbox.count_mark(Mark.MESSAGE_REFUSED)
                 return False
-            vote_ids.append(vote_id)
+            self._vote_ids[voter] += (vote_id,)
         return True
 
     def reserve_fragment(self, fragment: Fragment) -> bool:

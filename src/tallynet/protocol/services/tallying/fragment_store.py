@@ -5,7 +5,8 @@ A large row has an index row beside it, so that a restart need not read the frag
 
 from collections.abc import Callable, Iterable, Mapping
 from random import Random
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Key, Table
@@ -24,7 +25,9 @@ _Row = dict[tuple[int, VoteId, int], bytes]  # by (voter, vote id, fragment inde
 _IndexRow = list[tuple[int, VoteId, int, int]]  # those keys, each with the size of its data
 
 
-class Location(NamedTuple):
+class Location(Struct, frozen=True, gc=False):
+    """Neither it nor a dictionary of them is tracked, so no collection grows with the votes."""
+
     row_name: bytes | None  # None until it is saved
     byte_count: int
 
