@@ -87,7 +87,7 @@ class Timing:
     write_timeout_seconds: float = 8.0
     # How often a peer checks its registered uplink rate. With 0 it never does.
     measurement_interval_seconds: float = 3_600.0
-    # How long a holder must be absent before its fragments of retained rounds are recreated.
+    # How long a server must be absent before others store its share.
     repair_delay_seconds: float = 600.0
 
     def __post_init__(self) -> None:
