@@ -111,6 +111,19 @@ def test_two_vectors_through_two_gateways_at_once_get_one_receipt():
     assert fleet.run_round(1, fleet.phones[1:]).counted[phone.index] == receipt.vote_id
 
 
+def test_steady_stream_of_votes_does_not_keep_a_round_with_its_quorum_open():
+    fleet, answers = Fleet(phone_count=800), []  # 485 votes are 60%
+    submit_votes(fleet.simulation, fleet.servers)
+    for phone in fleet.phones:
+        answers.append((phone, fleet.start_request(phone.index % 7, fleet.build_vote(phone, 1))))
+        fleet.advance_time(0.02)
+    counted = fleet.wait_for_decision(1).counted
+    assert len(counted) < 485 + 150  # the votes of 3 s
+    for phone, answer in answers:
+        expected_code = "200" if phone.index in counted else "round_closed"
+        assert fleet.read_answer(phone, answer).code == expected_code
+
+
 def test_late_vote_is_refused():
     fleet = Fleet()
     fleet.run_round(1, fleet.phones[1:])

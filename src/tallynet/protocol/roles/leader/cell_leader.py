@@ -209,7 +209,10 @@ class CellLeader:
             self._send_report()
 
     def handle_phone_request(self, gateway: int, request: PhoneAdmitRequest) -> None:
-        """A closed cell gives no answer: the gateway asks again at the next height."""
+        """A closing cell gives a new voter no answer: the gateway asks again at the next height.
+
+        Otherwise a steady stream of phones would keep it from draining.
+        """
         voter, delegate = request.voter, request.delegate
         if voter not in self._cell.voters or delegate not in self._cell.rule.members:
             raise RemoteProtocolError(f"voter {voter} or delegate {delegate} is of another cell")
@@ -218,6 +221,9 @@ class CellLeader:
         self._take_role(gateway)
         self._phones.add_request(voter, gateway)
         admissions, is_closed = self._get_committed()
+        is_closed |= (
+            self._closing.stage is not ClosingStage.OPEN and voter not in self._tracker.announced
+        )
         if voter in admissions:
             self._phones.report_admissions({voter: admissions[voter]})
         elif not is_closed and voter not in self._tracker.durable:
