@@ -108,6 +108,7 @@ class ServerRecord(Struct, kw_only=True):
     peak_read_memory_bytes: int = 0  # including the checker's reads of all tallies
     peak_disk_bytes: int = 0
     faults: list[tuple[int, float]] = []  # the index into the schedule's faults, and the Unix time
+    marks: dict[str, int] = {}  # of its last process
     errors: list[str] = []
     rounds: dict[int, ServedRound] = {}
 

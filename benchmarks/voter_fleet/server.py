@@ -6,6 +6,7 @@ import http.client
 import io
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -32,6 +33,7 @@ SLOW_SAMPLE_STRIDE = 10  # PSS and the disk are sampled less often
 SELECTION_SECONDS = 1.0
 PAGE_ROW_COUNT = 500
 READ_TIMEOUT_SECONDS = 300.0
+_MARK = re.compile(r'^tallynet_marks_total{mark="(\w+)"} (\S+)', re.MULTILINE)
 
 
 def get_server_path(directory: Path, index: int) -> Path:
@@ -220,6 +222,9 @@ class Supervisor:
             subprocess.run(["nft", "delete", "table", "ip", table], check=True)
 
     def _read_rounds(self) -> None:
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            matches = _MARK.findall(self._send_request("/metrics", READ_TIMEOUT_SECONDS).decode())
+            self._record.marks = {name: int(float(count)) for name, count in matches}
         for number in range(1, self._clock.stage // 2):
             try:
                 self._record.rounds[number] = self._read_round(number)

@@ -178,5 +178,6 @@ def summarize_run(run: Run) -> tuple[list[dict[str, Any]], dict[str, Any]]:
         "failures": failures,
     }
     aborts = [{"abort": n} | item for n, r in run.rounds.items() for item in r.aborted_attempts]
-    details = [dict(sorted(counts.items())), *rounds, *aborts, other, *peaks, *faults]
+    marks = {"marks": sum((Counter(server.marks) for server in run.servers), Counter())}
+    details = [marks, dict(sorted(counts.items())), *rounds, *aborts, other, *peaks, *faults]
     return _round_figures(details), _round_figures(summary)
