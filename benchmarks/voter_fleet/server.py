@@ -30,7 +30,7 @@ from tallynet.runtime.directory import load_peer_config
 POLL_SECONDS, SAMPLE_SECONDS = 0.25, 0.5
 SLOW_SAMPLE_STRIDE = 10  # PSS and the disk are sampled less often
 # The victim is chosen this early, so that its successor is not killed too.
-SELECTION_SECONDS = 1.0
+SELECTION_SECONDS = 3.0
 PAGE_ROW_COUNT = 500
 READ_TIMEOUT_SECONDS = 300.0
 _MARK = re.compile(r'^tallynet_marks_total{mark="(\w+)"} (\S+)', re.MULTILINE)
