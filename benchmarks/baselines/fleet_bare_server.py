@@ -126,9 +126,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--tls-group", help="see `Schedule.tls_group`")
     arguments = parser.parse_args()
-    schedule = Schedule(
-        round_count=ROUND_NUMBER, initial_registration="tickets", tls_group=arguments.tls_group
-    )
+    schedule = Schedule(round_count=ROUND_NUMBER, tls_group=arguments.tls_group)
     plan = Plan(phone_count=arguments.phones, hosts=[HOST], seed=arguments.seed, schedule=schedule)
     network, votes, count = Network(plan), FleetVotes(plan), arguments.processes
     earlier_votes = np.stack([votes.generate_vote(1, voter) for voter in range(BASE_VOTE_COUNT)])

@@ -16,6 +16,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Sequence
+from multiprocessing.connection import wait
 from pathlib import Path
 
 from benchmarks.harness.processes import COMMAND_PREFIX
@@ -55,9 +56,10 @@ def serve_server(plan: Plan, index: int, directory: Path, output: Path, cores: S
     Supervisor(plan, index, directory, output, cores).run_server()
 
 
-def drive_phones(network: Network, votes: FleetVotes, arguments: argparse.Namespace) -> bool:
-    """Return whether every shard has written its record."""
-    network.release_genesis()
+def drive_phones(
+    network: Network, votes: FleetVotes, arguments: argparse.Namespace, supervisors: Sequence = ()
+) -> bool:
+    """Return whether every shard has written its record. Give up if a supervisor exits."""
     first, count = arguments.index * arguments.processes, arguments.processes
     processes = start_shards(
         network,
@@ -67,8 +69,9 @@ def drive_phones(network: Network, votes: FleetVotes, arguments: argparse.Namesp
         arguments.output_directory,
     )
     for process in processes:
-        process.join()
-    return not any(process.exitcode for process in processes)
+        wait([item.sentinel for item in (process, *supervisors)])
+        process.join(1.0)
+    return all(process.exitcode == 0 for process in processes)
 
 
 def print_summary(run: Run, output: Path) -> bool:
@@ -91,14 +94,14 @@ def run_locally(plan: Plan, arguments: argparse.Namespace) -> bool:
         own_cores = sorted({cores[(index * size + i) % len(cores)] for i in range(size)})
         supervisors.append(
             multiprocessing.get_context("fork").Process(
-                target=serve_server, args=(plan, index, directory, output, own_cores), daemon=True
+                target=serve_server, args=(plan, index, directory, output, own_cores)
             )
         )
     os.sched_setaffinity(0, cores[server_core_count:] or cores)
     try:
         for supervisor in supervisors:
             supervisor.start()
-        if drive_phones(network, votes, arguments):
+        if drive_phones(network, votes, arguments, supervisors):
             deadline = time.monotonic() + RECORD_TIMEOUT_SECONDS
             while time.monotonic() < deadline and any(
                 supervisor.is_alive() and not (output / f"server-{index}.record").exists()

@@ -6,6 +6,7 @@ import multiprocessing
 import resource
 import time
 from array import array
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 from random import Random
@@ -31,7 +32,11 @@ from tallynet.phone.platform import HttpRequest, ServerError
 from tallynet.phone.session import Session
 from tallynet.phone.state import PhoneState
 from tallynet.runtime.event_loop import EventLoop
+from tallynet.voter_protocol.bodies import Body, Transfer, encode_body
+from tallynet.voter_protocol.certificates import Signed
+from tallynet.voter_protocol.statements import NO_DIGEST, Vote
 
+MAX_ROUND_NUMBER = 2**31 - 1
 PROGRESS_SECONDS = 10.0
 STARTUP_TIMEOUT_SECONDS = 900.0
 
@@ -72,18 +77,29 @@ class Shard:
         return self._build_record(time.process_time() - start_cpu_seconds)
 
     async def _wait_for_gateways(self) -> None:
-        for server in self._network.server_list.servers:
-            request = HttpRequest(server.url, "state", {"list": 1}, None, b"", 5.0)
+        """Probe with the last initial phone's vote for a round that is not open."""
+        server_list, voter = self._network.server_list, self._plan.initial_voters[-1]
+        vote = Vote(server_list.network_id, MAX_ROUND_NUMBER, voter, NO_DIGEST, self._plan.task)
+        signed = Signed.sign_statement(vote, voter, derive_phone_key(self._plan.seed, voter))
+        body = encode_body(Body(signed=signed, transfer=Transfer(0, 1, NO_DIGEST, 0), payload=b""))
+        is_imported = self._schedule.initial_registration == "import"
+        expected_codes = (
+            "round_not_open",
+            "rate_limited",
+            *([] if is_imported else ["not_registered"]),
+        )
+        for server in server_list.servers:
+            request = HttpRequest(server.url, "vote", {"list": 1}, body, b"", 5.0)
             while True:
-                platform = VisitPlatform(self._tls_context, self._random, self._log.counts, False)
+                platform = VisitPlatform(self._tls_context, self._random, Counter(), False)
                 try:
                     await platform.send_request(request)
-                    break
-                except ServerError:
-                    await asyncio.sleep(0.2)
+                except ServerError as error:
+                    if error.code in expected_codes:
+                        break
                 finally:
                     platform.close()
-        self._log.counts.clear()
+                await asyncio.sleep(0.2)
 
     def _iterate_arrivals(self) -> Iterator[tuple[float, int, int | None, bool]]:
         """Yield a visit's start time, peak number, voter, and whether the phone may vote."""
@@ -131,11 +147,11 @@ class Shard:
         self._durations_ms.append(0)
         self._outcomes.append(0)
         if (state := self._states.get(voter)) is None:
-            is_in_genesis = self._schedule.initial_registration == "genesis"
+            is_imported = self._schedule.initial_registration == "import"
             state = self._states[voter] = PhoneState(
                 server_list=self._network.server_list,
                 voter=voter,
-                is_registered=is_in_genesis and voter in self._population.initial_voters,
+                is_registered=is_imported and voter in self._population.initial_voters,
             )
         outcome = await self._run_visit(state, may_vote)
         self._durations_ms[position] = max(0, round(1e3 * (time.time() - start_time)))

@@ -7,24 +7,29 @@ import hashlib
 import ssl
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
-from functools import cached_property, partial
+from functools import partial
+from itertools import groupby
 from pathlib import Path
 
-import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from benchmarks.voter_fleet.schedule import Plan
-from benchmarks.votes.corpus import LANGUAGE_SHARES
+from tallynet.client import Client
 from tallynet.cluster.creation import build_member, build_peer_config
-from tallynet.cluster.enrollment import JoinRequest, encode_ticket
+from tallynet.cluster.enrollment import encode_ticket
 from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority
 from tallynet.cluster.gateways import build_request, enable_gateway
-from tallynet.cluster.roster import ANY_HOST, RosterEntry
+from tallynet.cluster.ledger import Ledger, write_ledger
+from tallynet.cluster.manifest import OPERATOR_KEY_NAME
+from tallynet.cluster.roster import RosterEntry
+from tallynet.cluster.tickets import import_phones
 from tallynet.consensus.quorum import count_decision_quorum
-from tallynet.protocol.genesis import Genesis, Member
+from tallynet.errors import OperatorError
+from tallynet.protocol.genesis import Genesis
+from tallynet.protocol.records.phone_changes import build_phone_member
 from tallynet.protocol.records.signatures import sign_change
 from tallynet.runtime.database import Owner
-from tallynet.runtime.directory import create_peer_directory
+from tallynet.runtime.directory import GENESIS_NAME, create_peer_directory
 from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, GatewayConfig
 from tallynet.runtime.host_record import create_host_record
 from tallynet.runtime.keys import derive_peer_public_key
@@ -36,8 +41,6 @@ PEER_PORT, GATEWAY_PORT, FIRST_API_PORT = 7000, 8443, 7100
 LINK_KBPS = 1_000_000
 # All phones of a load machine share its address, as behind a proxy.
 REQUESTS_PER_ADDRESS_SECOND = 1_000_000
-_CUMULATIVE_SHARES = np.cumsum(LANGUAGE_SHARES)[:-1]
-_GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 
 def derive_secret(seed: int, purpose: str, index: int = 0) -> bytes:
@@ -48,15 +51,12 @@ def derive_phone_key(seed: int, voter: int) -> SigningKey:
     return SigningKey(int.from_bytes(derive_secret(seed, "phone", voter)[:31]) + 1)
 
 
-def get_languages(voters: int | np.ndarray) -> np.ndarray:
-    """A phone's cohort is its language. The largest has half of the phones."""
-    return np.searchsorted(_CUMULATIVE_SHARES, voters * _GOLDEN_RATIO % 1)
+def _derive_public_key(seed: int, voter: int) -> bytes:
+    return derive_phone_key(seed, voter).public_key
 
 
-def build_phone_member(seed: int, voter: int) -> Member:
-    cohort, key = f"language-{get_languages(voter)}", derive_phone_key(seed, voter).public_key
-    entry = RosterEntry(ANY_HOST, 1, 1, cohort=cohort, outbound_only=True, intermittent=True)
-    return JoinRequest(hashlib.sha256(key).digest(), entry, key).build_member(voter)
+def _get_cohort(plan: Plan, voter: int) -> str:
+    return f"language-{plan.get_language(voter)}"
 
 
 class Network:
@@ -87,29 +87,31 @@ class Network:
             tls_root=b"",
             minimum_label_votes=self._settings.minimum_label_votes,
         )
-
-    @cached_property
-    def genesis(self) -> Genesis:
-        plan, phones = self.plan, []
-        if plan.schedule.initial_registration == "genesis":
-            voters = range(plan.server_count, plan.server_count + plan.phone_count)
-            with ProcessPoolExecutor(min(8, len(voters) // 20_000 + 1)) as pool:
-                phones = list(
-                    pool.map(partial(build_phone_member, plan.seed), voters, chunksize=5_000)
-                )
         operator = Ed25519PrivateKey.from_private_bytes(self._operator_key).public_key()
         signed = Signed.sign_statement(self.server_list, OPERATOR_SIGNER, self._authority.list_key)
-        members = (*self._servers, *phones)
-        return Genesis(self._settings, operator.public_bytes_raw(), members, signed.encode_record())
+        self.genesis = Genesis(
+            self._settings, operator.public_bytes_raw(), self._servers, signed.encode_record()
+        )
+        self.genesis_digest = self.genesis.compute_digest()
 
-    @cached_property
-    def genesis_digest(self) -> bytes:
-        return self.genesis.compute_digest()
+    def derive_initial_keys(self) -> list[bytes]:
+        voters = self.plan.initial_voters
+        with ProcessPoolExecutor(min(8, len(voters) // 20_000 + 1)) as pool:
+            derive_key = partial(_derive_public_key, self.plan.seed)
+            return list(pool.map(derive_key, voters, chunksize=5_000))
 
-    def release_genesis(self) -> None:
-        """Keep only its digest, which tickets need."""
-        self.genesis_digest  # noqa: B018
-        del self.genesis
+    def import_phones(self, server_path: Path, public_keys: list[bytes]) -> None:
+        """Register the initial phones, as the operator would."""
+        client, first_voter = Client.from_peer_directory(server_path), self.plan.server_count
+        with tempfile.TemporaryDirectory() as name:
+            (directory := Path(name)).joinpath(OPERATOR_KEY_NAME).write_bytes(self._operator_key)
+            (directory / GENESIS_NAME).write_bytes(self.genesis.encoded)
+            write_ledger(directory, Ledger())
+            for cohort, group in groupby(self.plan.initial_voters, partial(_get_cohort, self.plan)):
+                voters = list(group)
+                keys = [public_keys[voter - first_voter] for voter in voters]
+                if import_phones(directory, client, keys, cohort) != voters:
+                    raise OperatorError(f"the phones of {cohort} have not got the planned indices")
 
     def create_tls_context(self) -> ssl.SSLContext:
         context = ssl.create_default_context(cadata=self._authority.tls_root)
@@ -119,7 +121,8 @@ class Network:
 
     def issue_ticket(self, voter: int) -> bytes:
         """Return what the application's backend would send to that phone."""
-        member = build_phone_member(self.plan.seed, voter)
+        key = _derive_public_key(self.plan.seed, voter)
+        member = build_phone_member(voter, key, _get_cohort(self.plan, voter))
         certificate = sign_change(member, self._operator_key, self.genesis_digest)
         return encode_ticket(self.server_list.network_id, certificate)
 

@@ -4,7 +4,6 @@ import math
 from collections.abc import Callable
 from random import Random
 
-from benchmarks.voter_fleet.network import get_languages
 from benchmarks.voter_fleet.schedule import Plan
 
 UTC_OFFSET_HOURS = (-6, 1, 9, 5.5, -3, 3)  # by language
@@ -18,8 +17,7 @@ _MAX_PEAK_DRAW_COUNT = 20
 class Population:
     def __init__(self, plan: Plan, shard: int, shard_count: int) -> None:
         self._schedule, self._random = plan.schedule, Random(f"{plan.seed} population {shard}")
-        first_voter, stop = plan.server_count + shard, plan.server_count + plan.phone_count
-        self.initial_voters = range(first_voter, stop, shard_count)
+        self._plan, self.initial_voters = plan, plan.initial_voters[shard::shard_count]
         self.day = 0.0  # the virtual clock
         self.install_count = self.uninstall_count = 0
         self._installed = [self._draw_phone(voter) for voter in self.initial_voters]
@@ -60,6 +58,6 @@ class Population:
     def _draw_phone(self, voter: int) -> tuple[int, float, float]:
         activity = self._random.lognormvariate(-(ACTIVITY_SIGMA**2) / 2, ACTIVITY_SIGMA)
         hours = self._random.gauss(
-            UTC_OFFSET_HOURS[get_languages(voter)], UTC_OFFSET_DEVIATION_HOURS
+            UTC_OFFSET_HOURS[self._plan.get_language(voter)], UTC_OFFSET_DEVIATION_HOURS
         )
         return voter, min(activity, MAX_ACTIVITY), (hours - BUSIEST_HOUR) / 24

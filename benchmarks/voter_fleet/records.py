@@ -103,6 +103,7 @@ class ServerRecord(Struct, kw_only=True):
     index: int
     core_count: int
     ready_seconds: float | None = None  # from the first start
+    import_seconds: float = 0.0
     samples: list[tuple[float, float, int]] = []  # Unix time, CPU seconds, peak memory bytes
     peak_memory_bytes: int = 0  # until the last round is final
     peak_read_memory_bytes: int = 0  # including the checker's reads of all tallies

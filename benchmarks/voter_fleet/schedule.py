@@ -4,6 +4,7 @@ The fleet has a virtual clock, which advances with its visits. Peaks and faults 
 counted from the start of a stage of a round, which each process observes for itself.
 """
 
+import bisect
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
@@ -12,11 +13,14 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from benchmarks.votes.corpus import LANGUAGE_SHARES
 from tallynet.protocol.genesis import Settings
 from tallynet.voter_protocol.statements import Task
 
 SCHEDULE_DIRECTORY = Path(__file__).with_name("schedules")
 FIRST_STAGE = 2
+_CUMULATIVE_SHARES = LANGUAGE_SHARES.cumsum()[:-1].tolist()
+_GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 Share = Annotated[float, Meta(ge=0, le=1)]
 Positive = Annotated[float, Meta(gt=0)]
@@ -71,8 +75,8 @@ class Schedule(Struct, kw_only=True, forbid_unknown_fields=True):
     idle_visit_share: Annotated[float, Meta(gt=0, le=1)] = 0.1
     daily_install_share: Share = 0.02
     daily_uninstall_share: Share = 0.02
-    # With "tickets", the genesis has only servers, and every phone enrolls before round 1.
-    initial_registration: Literal["genesis", "tickets"] = "genesis"
+    # Before round 1, server 0 imports the phones' keys, or each phone enrolls with a ticket.
+    initial_registration: Literal["import", "tickets"] = "import"
 
     visit_timeout_seconds: Positive = 60.0
     interrupted_visit_share: Share = 0.02
@@ -113,6 +117,20 @@ class Plan(Struct, kw_only=True):
     def task(self) -> Task:
         settings = self.schedule.build_settings()
         return Task(settings.probe_count, settings.class_count, settings.task_digest)
+
+    @property
+    def initial_voters(self) -> range:
+        return range(self.server_count, self.server_count + self.phone_count)
+
+    def get_language(self, voter: int) -> int:
+        """It is the phone's cohort. The initial phones of each have consecutive indices."""
+        is_initial = voter < self.server_count + self.phone_count
+        quantile = (
+            (voter - self.server_count) / self.phone_count
+            if is_initial
+            else voter * _GOLDEN_RATIO % 1
+        )
+        return bisect.bisect(_CUMULATIVE_SHARES, quantile)
 
     def get_zone(self, server: int) -> int:
         return server % self.schedule.zone_count

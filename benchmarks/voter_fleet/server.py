@@ -13,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -21,7 +22,7 @@ import psutil
 
 from benchmarks.harness.processes import COMMAND_PREFIX
 from benchmarks.harness.workload import ABSTAIN
-from benchmarks.voter_fleet.network import GATEWAY_PORT, PEER_PORT
+from benchmarks.voter_fleet.network import GATEWAY_PORT, PEER_PORT, Network
 from benchmarks.voter_fleet.records import ServedRound, ServerRecord, write_record
 from benchmarks.voter_fleet.schedule import FIRST_STAGE, Fault, Plan, StageClock, compute_stage
 from benchmarks.voter_fleet.votes import RowHasher
@@ -68,9 +69,13 @@ class Supervisor:
         """Write the record once the load has ended, and serve the others until SIGTERM."""
         for number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(number, lambda *_: self._stopped.set())
-        self._start_process()
         targets = [(self._sample_usage, ()), (self._poll_status, ())]
+        if self._index == 0 and self._plan.schedule.initial_registration == "import":
+            network = Network(self._plan)
+            targets.append((self._import_phones, (network, network.derive_initial_keys())))
+        self._start_process()
         targets += [(self._inject_fault, item) for item in enumerate(self._plan.schedule.faults)]
+        threading.excepthook = self._handle_exception
         threads = [threading.Thread(target=target, args=args) for target, args in targets]
         for thread in threads:
             thread.start()
@@ -88,6 +93,11 @@ class Supervisor:
             for thread in threads:
                 thread.join()
             self._kill_process()
+
+    def _handle_exception(self, arguments: threading.ExceptHookArgs) -> None:
+        traceback.print_exception(arguments.exc_value)
+        self._record.errors.append(f"its supervisor has failed: {arguments.exc_value!r}")
+        self._stopped.set()
 
     def _has_load_ended(self) -> bool:
         schedule, start_time = self._plan.schedule, self._clock.start_times.get(FIRST_STAGE, np.inf)
@@ -143,9 +153,18 @@ class Supervisor:
                     if self._clock.start_times or stage > FIRST_STAGE or self._has_seen_vote():
                         self._clock.observe_stage(stage, now)
 
+    def _import_phones(self, network: Network, public_keys: list[bytes]) -> None:
+        while self._record.ready_seconds is None:
+            if self._stopped.wait(POLL_SECONDS):
+                return
+        start_time = time.time()
+        network.import_phones(self._path, public_keys)
+        self._record.import_seconds = seconds = time.time() - start_time
+        print(f"server 0 has imported {len(public_keys)} phones in {seconds:.0f} s", flush=True)
+
     def _has_seen_vote(self) -> bool:
         """Round 1 is open from the start, so its voting stage begins with the load."""
-        return b'/v1/vote"' in self._send_request("/metrics", 5.0)
+        return b'/v1/vote",status="200"' in self._send_request("/metrics", 5.0)
 
     def _sample_usage(self) -> None:
         record = self._record

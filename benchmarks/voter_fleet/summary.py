@@ -171,6 +171,7 @@ def summarize_run(run: Run) -> tuple[list[dict[str, Any]], dict[str, Any]]:
         "days": np.mean([shard.day_count for shard in run.shards]),
         "seconds": end_time - start_time,
         "ready_s": max(server.ready_seconds or np.nan for server in run.servers),
+        "import_s": run.servers[0].import_seconds,
         "cores_per_server": run.servers[0].core_count,
         "server_cpu_s": cpu_seconds.round().astype(int),
         "load_cpu_s": sum(shard.cpu_seconds for shard in run.shards),

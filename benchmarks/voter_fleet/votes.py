@@ -11,7 +11,6 @@ from typing import NamedTuple
 import numpy as np
 
 from benchmarks.harness.workload import ABSTAIN, CLASS_COUNT
-from benchmarks.voter_fleet.network import get_languages
 from benchmarks.voter_fleet.schedule import Plan
 from benchmarks.votes.corpus import Corpus
 from benchmarks.votes.next_word import build_keyboard_votes
@@ -42,7 +41,7 @@ def _describe_models(votes: np.ndarray) -> list[_Model]:
 
 class FleetVotes:
     def __init__(self, plan: Plan) -> None:
-        self._seed, self._task = plan.seed, plan.task
+        self._plan, self._task = plan, plan.task
         if self._task.class_count != CLASS_COUNT:
             raise ValueError(f"class_count is {self._task.class_count}; expected {CLASS_COUNT}")
         corpus = Corpus(plan.schedule.model_count, plan.seed)
@@ -58,8 +57,10 @@ class FleetVotes:
             self._pools.append(pool)
 
     def generate_vote(self, round_number: int, voter: int) -> Vector:
-        rng = np.random.default_rng([self._seed, round_number, voter])
-        models, words = self._pools[(round_number - 1) % len(TEXT_TENTHS)][get_languages(voter)]
+        rng = np.random.default_rng([self._plan.seed, round_number, voter])
+        models, words = self._pools[(round_number - 1) % len(TEXT_TENTHS)][
+            self._plan.get_language(voter)
+        ]
         model = models[rng.integers(len(models))]
         own_words = words[rng.integers(max(1, len(words)), size=len(model.rare_words))]
         vote = model.vote.astype(np.int32)

@@ -13,7 +13,7 @@ import scipy.sparse
 from msgspec.structs import replace
 
 from benchmarks.voter_fleet.checks import CHECKS, Run, list_failures
-from benchmarks.voter_fleet.network import Network, get_languages
+from benchmarks.voter_fleet.network import Network
 from benchmarks.voter_fleet.population import Population
 from benchmarks.voter_fleet.records import COUNTED, NOT_COUNTED
 from benchmarks.voter_fleet.schedule import SCHEDULE_DIRECTORY, Plan, load_schedule
@@ -168,7 +168,7 @@ def test_separate_machines_derive_the_same_genesis():
 
 
 def test_population_has_its_churn_visit_rate_and_time_zones():
-    population, visits = Population(build_plan(2_000), shard=1, shard_count=2), []
+    population, visits = Population(plan := build_plan(2_000), shard=1, shard_count=2), []
     while population.day < 10:
         visits.append((population.select_scheduled_voter(lambda _: True), population.day))
     voters, days = np.array(visits).T
@@ -179,7 +179,8 @@ def test_population_has_its_churn_visit_rate_and_time_zones():
     assert len(visits) == pytest.approx(1_000 * 2 * 10, rel=0.1)
     assert len(np.setdiff1d(voters[days < 1], voters[days > 7])) > 100
     # Language 0 is at UTC-6, so its evening is at 4:00 UTC.
-    hour_counts = np.bincount((days[get_languages(voters) == 0] % 1 * 24).astype(int))
+    languages = np.array([plan.get_language(voter) for voter in voters])
+    hour_counts = np.bincount((days[languages == 0] % 1 * 24).astype(int))
     assert hour_counts[4] > 4 * hour_counts[16]
 
 
