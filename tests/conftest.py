@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -16,6 +17,15 @@ from tests.shell import open_shell
 
 # With the default of 700, garbage collection takes a sixth of a simulation's CPU time.
 gc.set_threshold(50_000)
+
+
+@pytest.hookimpl(tryfirst=True)  # before `-m` selects
+def pytest_collection_modifyitems(items):
+    lines = Path(__file__).with_name("slow_tests.txt").read_text().splitlines()
+    prefixes = tuple(f"tests/{line}" for line in lines if not line.startswith("#"))
+    for item in items:
+        if item.nodeid.startswith(prefixes):
+            item.add_marker(pytest.mark.slow)
 
 
 def pytest_collection_finish():

@@ -80,7 +80,7 @@ def test_voting_beats_local_training_and_the_page_is_self_contained(start_demo, 
     page.set_viewport_size({"width": 320, "height": 600})
     page.goto(page_path.as_uri())
     before, after = (accuracy[method]["global"] for method in ("local_only", "voting"))
-    assert f"rose from {before:.1%} to {after:.1%}" in page.locator("p").first.inner_text()
+    assert f"rose from {before:.1%} to {after:.1%}" in page.locator(".conclusion").inner_text()
     assert page.evaluate("[...document.images].map(image => image.naturalWidth > 0)") == [True] * 6
     check_page_width(page)
 

@@ -31,6 +31,7 @@ from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
     MESSAGEPACK_TYPE,
     PROMETHEUS_TYPE,
+    Pace,
     PeerStatus,
     Pending,
 )
@@ -45,7 +46,6 @@ from tallynet.runtime.api.status import build_peer_status
 from tallynet.runtime.api.votes import DEFAULT_VOTE_TIMEOUT_SECONDS, build_vote_response, read_vote
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.logs import log_info
-from tallynet.runtime.pace import Pace
 from tallynet.tally.vector import serialize_vector
 from tallynet.voter_protocol.fields import FormatError
 

@@ -28,6 +28,7 @@ from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.roles.gateway.answers import Answer
 from tallynet.protocol.versions import NEWEST_VERSION, ReleaseTooOldError
+from tallynet.runtime.api.bodies import Pace
 from tallynet.runtime.archives import ArchiveCleaner
 from tallynet.runtime.contacts import ContactWriter
 from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableError
@@ -38,7 +39,7 @@ from tallynet.runtime.guarded_requests import GuardedRequests
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
-from tallynet.runtime.pace import COMPARED_ROUND_COUNT, Pace, PaceMonitor
+from tallynet.runtime.pace import COMPARED_ROUND_COUNT, PaceMonitor
 from tallynet.runtime.storage import Storage
 from tallynet.runtime.transfer_monitor import SlowTransfer
 from tallynet.runtime.transport import Transport

@@ -2,11 +2,10 @@
 
 from collections.abc import Sequence
 
-from msgspec import Struct
-
 from tallynet.protocol.chain.round_records import RoundSpan
 from tallynet.protocol.interface import Status
 from tallynet.protocol.roles.proposer.quorum_estimator import QuorumEstimator
+from tallynet.runtime.api.bodies import Pace
 
 COMPARED_ROUND_COUNT = 3
 MIN_STALL_SECONDS = 60.0  # above the time in which a count reaches every peer
@@ -14,17 +13,6 @@ MIN_STALL_SECONDS = 60.0  # above the time in which a count reaches every peer
 # between votes. The second is shorter in a large fleet, and still allows for its quiet hours.
 STALL_ROUND_COUNT = 2
 STALL_VOTE_COUNT = 1_000
-
-
-class Pace(Struct, frozen=True, omit_defaults=True):
-    """Unix times by this peer's clock, unless stated. Each is up to 10 s late."""
-
-    opened_time: float | None = None  # of the open round, as in its record
-    last_vote_time: float | None = None  # None until this process has seen the count rise
-    last_advance_time: float | None = None  # of a vote, a confirmation, the round or the process
-    stall_seconds: float | None = None  # None until a round is final
-    target_time: float | None = None  # since which the round has its participation target
-    estimated_confirmation_time: float | None = None
 
 
 class PaceMonitor:

@@ -10,7 +10,6 @@ from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.protocol.records.settings_history import RecordedOrder
 from tallynet.protocol.versions import FIRST_CLUSTER_VERSION
-from tallynet.runtime.pace import Pace
 from tallynet.tally.accuracy import FleetAccuracy
 
 JSON_TYPE = "application/json"
@@ -22,6 +21,17 @@ PROMETHEUS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 # "stalled": a wait for votes or confirmations has not advanced for unusually long. "blocked": the
 # cause is a fault.
 Health = Literal["healthy", "stalled", "blocked"]
+
+
+class Pace(Struct, frozen=True, omit_defaults=True):
+    """Unix times by this peer's clock, unless stated. Each is up to 10 s late."""
+
+    opened_time: float | None = None  # of the open round, as in its record
+    last_vote_time: float | None = None  # None until this process has seen the count rise
+    last_advance_time: float | None = None  # of a vote, a confirmation, the round or the process
+    stall_seconds: float | None = None  # None until a round is final
+    target_time: float | None = None  # since which the round has its participation target
+    estimated_confirmation_time: float | None = None
 
 
 class PeerStatus(Status, frozen=True):
