@@ -239,6 +239,39 @@ def test_phone_mixes_no_other_round_of_a_gateway_into_its_answers(
         run_command("cluster", "stop", directory)
 
 
+def test_phone_rejects_a_forged_record(tmp_path, free_ports, monkeypatch):
+    create_network(tmp_path, free_ports, 2, 3)
+    cluster = load_cluster(directory := tmp_path / "network")
+    read_target, forgeries = reads.read_target, {}
+
+    async def forge_answer(target, session, url, *arguments):
+        """Each forgery is used once."""
+        return forgeries.pop(target, None) or await read_target(target, session, url, *arguments)
+
+    try:
+        run_command("cluster", "start", directory, "--peer=0", "--peer=1")
+        servers = create_clients(cluster.select_peers([0, 1]))
+        with EmbeddedPeer(directory / "peers/0002") as phone:
+            submit_votes({2: phone.client, **servers}, 1)
+            record = phone.client.get_record(1, HANG_TIMEOUT_SECONDS)
+            monkeypatch.setattr(reads, "read_target", forge_answer)
+            for changes in (
+                {"participants": [0, 1]},
+                {"labels_digest": "00" * 32},
+                {"tally_digest": "00" * 32},
+                {"decision_hash": "00" * 32},
+                {"registered_count": 4},
+                {"attempt": record.attempt + 1},
+                {"height": record.height - 1},
+                {"state": "open"},
+            ):
+                forgeries["/v1/rounds/1"] = build_json_response(replace(record, **changes))
+                assert phone.client.get_record(1, HANG_TIMEOUT_SECONDS) == record, changes
+                assert not forgeries
+    finally:
+        run_command("cluster", "stop", directory)
+
+
 def test_handshake_refuses_a_phone_that_sends_no_signing_key(tmp_path, free_ports):
     create_network(tmp_path, free_ports, 1, 2)
     directory = tmp_path / "network"

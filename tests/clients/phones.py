@@ -27,9 +27,11 @@ class _CommandLinePhone:
     def run_visit(self, **options):
         return self._run_command(*self._list_arguments(**options))
 
+    def build_visit_command(self, **options):
+        return list(map(str, [*self._program, *self._list_arguments(**options)]))
+
     def start_visit(self, **options):
-        command = [*self._program, *self._list_arguments(**options)]
-        return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True)
+        return subprocess.Popen(self.build_visit_command(**options), stdout=subprocess.PIPE, text=True)
 
     def run_visit_in_new_process(self):
         return self.start_visit().communicate(timeout=HANG_TIMEOUT_SECONDS)[0].splitlines()
