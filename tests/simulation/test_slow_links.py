@@ -112,6 +112,23 @@ def test_slow_proposal_is_sent_once_to_a_substitute_of_several_relays(stopped_co
     assert set(Counter((chunk.node, chunk.index) for chunk in chunks).values()) == {1}
 
 
+@pytest.mark.parametrize("stopped_count", [2, 4, 6])
+def test_connection_carries_each_chunk_once_for_all_nodes_that_its_peer_serves(stopped_count):
+    """hang-610"""
+    simulation, counts = start_slow_network(20, 0, 1.5, relay_fanout=2), Counter()
+    simulation.stop_peers(simulation.chain.epoch.layout.ranked[:stopped_count])
+    simulation.scheduler.advance_time(1)
+
+    def count_chunks(process, destination, frame):
+        chunks = (message for message in frame if isinstance(message, RelayChunk))
+        counts.update((process.index, destination, m.height, m.ballot, m.index) for m in chunks)
+
+    simulation.hooks.on_send.append(count_chunks)
+    run_round(simulation, list_running_peers(simulation))
+
+    assert set(counts.values()) == {1}
+
+
 @pytest.mark.parametrize("uninformed_count", [0, 4])
 def test_adopted_proposal_is_sent_only_to_peers_that_lack_it(uninformed_count):
     simulation = start_slow_network(21, 0, chunk_seconds=0, quorum_percent=90)

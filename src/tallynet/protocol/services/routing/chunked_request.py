@@ -42,6 +42,8 @@ class ChunkedRequest:
     tail_count: int = 0  # the number of further chunks
     entry_hash: bytes = b""  # of the whole entry, if there are further chunks
     tail: list[bytes] = field(default_factory=list)  # those that have arrived
+    # By (peer, session). A peer that serves several nodes needs each chunk only once.
+    sent_counts: dict[tuple[int, int], int] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         has_entry = isinstance(self.head, Accept) and len(self.head.entries) == 1

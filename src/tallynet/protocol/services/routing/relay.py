@@ -209,16 +209,20 @@ class Relay:
             and broadcast.ballot == chunk.ballot
             and broadcast.chunks.add_chunk(chunk.index, chunk.data)
         ):
-            broadcast.source, broadcast.transfer_time = sender, self._clock.now
             self._postpone_requests(sender)
-            for child, server in broadcast.servers.items():
-                self._send_chunks(broadcast, child, server, start=chunk.index)
-                broadcast.pending_request.postpone_send(child)
-            if broadcast.servers and broadcast.chunks.is_complete:
-                # The last chunk leaves before the labels are decoded.
-                self._clock.call_at(self._clock.now, partial(self._deliver_request, broadcast))
-            else:
-                self._deliver_request(broadcast)
+            for other in [b for b in self._broadcasts.values() if b.chunks is broadcast.chunks]:
+                self._pass_chunk(other, sender, chunk.index)
+
+    def _pass_chunk(self, broadcast: Broadcast, sender: int, index: int) -> None:
+        broadcast.source, broadcast.transfer_time = sender, self._clock.now
+        for child, server in broadcast.servers.items():
+            self._send_chunks(broadcast, child, server, start=index, is_repeated=False)
+            broadcast.pending_request.postpone_send(child)
+        if broadcast.servers and broadcast.chunks.is_complete:
+            # The last chunk leaves before the labels are decoded.
+            self._clock.call_at(self._clock.now, partial(self._deliver_request, broadcast))
+        else:
+            self._deliver_request(broadcast)
 
     def handle_reply(self, sender: int, message: RelayReply) -> None:
         broadcast = self._broadcasts.get(self._layout.tree.get_parent_node(message.node))
@@ -238,7 +242,9 @@ class Relay:
             broadcast.chunk_counts[message.node] = message.chunk_count
             if message.node in broadcast.withheld_nodes:
                 broadcast.withheld_nodes.remove(message.node)
-                self._send_chunks(broadcast, message.node, sender, start=message.chunk_count)
+                self._send_chunks(
+                    broadcast, message.node, sender, message.chunk_count, is_repeated=True
+                )
             broadcast.evidence |= message.evidence
             is_complete = message.is_complete and not self._servers.bypass_server(
                 broadcast, sender, message
@@ -289,6 +295,10 @@ class Relay:
         send_reply: Callable[[RelayReply], None],
     ) -> None:
         pending_nodes = set(self._layout.tree.get_child_nodes(node))
+        if chunks.tail_count and node != ROOT_NODE:  # it may have arrived for another node
+            known = (item.chunks for item in self._broadcasts.values() if item.node != node)
+            key = (chunks.head, chunks.tail_count, chunks.entry_hash)
+            chunks = next((c for c in known if (c.head, c.tail_count, c.entry_hash) == key), chunks)
         if node in self._broadcasts:
             self._broadcasts[node].is_ended = True
         broadcast = self._broadcasts[node] = Broadcast(
@@ -353,13 +363,14 @@ class Relay:
     def _forward_request(self, broadcast: Broadcast) -> None:
         # An Accept carries the labels, and can take seconds to reach a whole subtree.
         delay = self._timing.max_retry_delay_seconds if broadcast.is_accept else None
+        transfers = []
         for child in sorted(broadcast.pending_nodes - {broadcast.node}):
             server = self._servers.select_server(broadcast, child)
             if server is None:
                 broadcast.unreachable |= PeerSet.from_indices([self._layout.ranked[child]])
                 self._merge_reply(broadcast, child, broadcast.reply, is_complete=True)
             elif broadcast.pending_request.is_due(server, child, delay):
-                if broadcast.servers.get(child) != server:
+                if not (is_repeated := broadcast.servers.get(child) == server):
                     broadcast.servers[child], broadcast.chunk_counts[child] = server, 0
                 suspicions = broadcast.shared_suspicions
                 if not self._layout.tree.get_child_nodes(child):
@@ -376,11 +387,21 @@ class Relay:
                     fallback_count=broadcast.fallback_count,
                 )
                 self._outbox.send_message(server, message)
-                self._send_chunks(broadcast, child, server, start=broadcast.chunk_counts[child])
+                transfers.append((child, server, is_repeated))
+        for child, server, is_repeated in transfers:  # a request would wait behind these chunks
+            self._send_chunks(broadcast, child, server, broadcast.chunk_counts[child], is_repeated)
 
-    def _send_chunks(self, broadcast: Broadcast, child: int, server: int, start: int) -> None:
+    def _send_chunks(
+        self, broadcast: Broadcast, child: int, server: int, start: int, is_repeated: bool
+    ) -> None:
         if child in broadcast.withheld_nodes:
             return
+        sent_counts, key = (
+            broadcast.chunks.sent_counts,
+            (server, self._detector.get_session(server)),
+        )
+        start = start if is_repeated else max(start, sent_counts.get(key, 0))
+        sent_counts[key] = len(broadcast.chunks.tail)
         for index, data in enumerate(broadcast.chunks.tail[start:], start):
             chunk = RelayChunk(self._height, child, broadcast.ballot, index, data)
             self._outbox.send_message(server, chunk)
