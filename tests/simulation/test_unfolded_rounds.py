@@ -176,3 +176,47 @@ def test_sum_that_a_decision_omits_because_of_restarts_waits_for_no_second_delay
     simulation.wait_until(lambda: chain.epoch.height > height, TIMEOUT_SECONDS, "the checkpoint")
     assert not chain.decisions[-1].stored
     simulation.wait_until(lambda: chain.decisions[-1].stored, 15, "the recorded sum")
+
+
+def test_omitted_sum_waits_for_no_second_delay_under_a_proposer_with_a_slower_clock():
+    """hang-611. The proposer stands in for its successor, which knows of no omission."""
+    simulation = start_servers_and_phones(3, PEER_COUNT - 3)
+    for node in simulation.nodes.values():
+        node.has_boot_record = True
+    run_round(simulation, range(PEER_COUNT))
+    height, chain = simulation.chain.epoch.height, simulation.chain
+    simulation.scheduler.advance_time(5)
+    proposer = simulation.nodes[get_status(simulation, 0).proposer].process
+    keepers = [server for server in range(3) if server != proposer.index]
+    simulation.stop_peers(keepers)
+    start_peers(simulation, keepers)
+    folds = proposer.peer._folds
+    handle_new_height = folds.handle_new_height
+
+    def forget_omission():
+        handle_new_height()
+        folds._omission_height = None
+        folds._height_time -= 10
+
+    folds.handle_new_height = forget_omission
+    simulation.wait_until(lambda: chain.epoch.height > height, TIMEOUT_SECONDS, "the checkpoint")
+    assert not chain.decisions[-1].stored
+    simulation.wait_until(lambda: chain.decisions[-1].stored, 15, "the recorded sum")
+
+
+def test_restarts_in_earlier_rounds_do_not_delay_a_renewal():
+    """hang-612. Each round ends without another server, so no `Final` lists all renewed ones."""
+    simulation = start_servers_and_phones(7, PEER_COUNT - 7)
+    for absent in range(1, 6):
+        simulation.stop_peers([absent])
+        running = [peer for peer in range(PEER_COUNT) if peer != absent]
+        admit_votes(simulation, [PEER_COUNT - 1])
+        simulation.wipe_peer(0)
+        start_peers(simulation, [0])
+        simulation.wait_until(
+            lambda: get_status(simulation, 0).first_missing_round is None, 60, "the renewal"
+        )
+        run_round(simulation, running)
+        simulation.wipe_peer(absent)
+        start_peers(simulation, [absent])
+        simulation.scheduler.advance_time(60)

@@ -52,13 +52,19 @@ class ReturnedServers:
         """Count these servers' renewals since a `Final` last listed them all as reachable.
 
         It must list the servers of later renewals too: the sides of a partial link take turns.
+        That does not apply to the renewal of servers that had only restarted, and were not absent.
         """
         count, height, renewed = 0, self._epoch.height, self.peers
+        has_final = False  # whether a later one lists these servers
         for earlier in reversed(range(max(BOOTSTRAP_HEIGHT, height - MAX_LOOKBACK_COUNT), height)):
             decision = self._history.get_decision(earlier)
             if isinstance(decision.outcome, Checkpoint):
-                count += decision.outcome.returned_servers == self.peers
+                if decision.outcome.returned_servers == self.peers:
+                    was_listed = self.peers <= self._history.get_decision(earlier - 1).reachable
+                    count += not (was_listed and has_final)
                 renewed |= decision.outcome.returned_servers
-            elif isinstance(decision.outcome, Final) and renewed <= decision.reachable:
-                break
+            elif isinstance(decision.outcome, Final):
+                if renewed <= decision.reachable:
+                    break
+                has_final |= self.peers <= decision.reachable
         return count

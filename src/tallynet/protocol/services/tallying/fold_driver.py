@@ -110,11 +110,12 @@ class FoldDriver:
         """Return whether the last decision was due to record the round's sum, and has omitted it.
 
         Of another proposer's checkpoints only the first counts, or empty ones could starve a round.
+        Half of the delay suffices, since that proposer's clock may run faster than this one.
         """
         history, delay = self._history, self._timing.checkpoint_delay_seconds
         if self._omission_height == history.height - 1:
             return True
-        is_late = self._height_time >= self._blobs.gate.get_final_time(round_number) + delay
+        is_late = self._height_time >= self._blobs.gate.get_final_time(round_number) + delay / 2
         return is_late and history.height == history.epoch.round_height + 1
 
     def _check_start(self) -> bool:
