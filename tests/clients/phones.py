@@ -31,7 +31,9 @@ class _CommandLinePhone:
         return list(map(str, [*self._program, *self._list_arguments(**options)]))
 
     def start_visit(self, **options):
-        return subprocess.Popen(self.build_visit_command(**options), stdout=subprocess.PIPE, text=True)
+        return subprocess.Popen(
+            self.build_visit_command(**options), stdout=subprocess.PIPE, text=True
+        )
 
     def run_visit_in_new_process(self):
         return self.start_visit().communicate(timeout=HANG_TIMEOUT_SECONDS)[0].splitlines()
