@@ -315,6 +315,12 @@ def test_phone_waits_and_begins_a_second_pass(network, phone):
     assert request_times[-1] - request_times[0] >= 0.99
 
 
+def test_two_overloaded_servers_end_a_pass(network, phone):
+    refuse_requests(network, "enrollment", 503, "overloaded", ("Retry-After", 3000), count=9)
+    assert phone.run_visit() == ["TIMED_OUT"]
+    assert len(network.requests) == 2 < SERVER_COUNT
+
+
 def test_visits_begin_at_different_servers(network, phone):
     for _ in range(20):
         phone.run_visit()

@@ -33,7 +33,7 @@ def build_put(headers, body=b""):
 class Endpoint:
     def __init__(self, port, tls_root):
         self.port, self.tls_context = port, ssl.create_default_context(cadata=tls_root)
-        self.writers = []
+        self.writers, self.is_overloaded = [], False
 
     async def open_connection(self, data=b"", source=HOST):
         reader, writer = await asyncio.open_connection(
@@ -74,7 +74,13 @@ def run_with_frontend(tmp_path, monkeypatch):
     monkeypatch.setattr(worker_pool, "start_worker_process", start_worker)
 
     async def serve_test(run_test, request_rate):
-        server = admission.Admission(tmp_path, echo_body, request_rate, lambda: MAX_BODY_BYTES)
+        server = admission.Admission(
+            tmp_path,
+            echo_body,
+            request_rate,
+            lambda: MAX_BODY_BYTES,
+            lambda: endpoint.is_overloaded,
+        )
         with socket.create_server((HOST, 0)) as listener:
             listener.setblocking(False)
             server.add_listener(listener)
@@ -179,6 +185,24 @@ def test_rate_limit_of_one_address_spares_the_others(run_with_frontend):
     run_with_frontend(run_test, request_rate=1)
 
 
+def test_overloaded_peer_gets_no_request_and_spreads_the_retries(run_with_frontend, monkeypatch):
+    monkeypatch.setattr(admission, "RETURN_RATE", 0.01)
+
+    async def run_test(endpoint):
+        admitted = await endpoint.open_connection()
+        endpoint.is_overloaded = True
+        request = build_put(b"Content-Length: 1", b"x")  # it asks to keep the connection
+        answers = [await read_until_closed(await endpoint.open_connection(request)) for _ in "ab"]
+        assert all(answer.startswith(b"HTTP/1.1 503") for answer in answers)
+        assert b"Retry-After: %d\r\n" % admission.MAX_RETRY_AFTER_SECONDS in answers[1]
+        endpoint.writers[0].write(GET)
+        assert (await read_until_closed(admitted)).startswith(b"HTTP/1.1 200")
+        endpoint.is_overloaded = False
+        assert await endpoint.read_status(GET) == 200
+
+    run_with_frontend(run_test)
+
+
 def test_ipv6_addresses_are_limited_by_network():
     hosts = ["2001:db8::1", "2001:db8::2:1", "2001:db8:0:1::1", "::ffff:192.0.2.1", "192.0.2.1"]
     groups = list(map(admission.get_address_group, hosts))
@@ -214,7 +238,9 @@ def test_full_queue_of_the_peer_is_refused_at_once(monkeypatch, tmp_path):
     channel = types.SimpleNamespace(send_message=lambda message: answers.append(message.answer))
 
     async def run_test():
-        server = admission.Admission(tmp_path, echo_body, 100, lambda: MAX_BODY_BYTES)
+        server = admission.Admission(
+            tmp_path, echo_body, 100, lambda: MAX_BODY_BYTES, lambda: False
+        )
         with (
             socket.create_server((HOST, 0)) as listener,
             socket.create_connection(listener.getsockname()),

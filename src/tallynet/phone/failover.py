@@ -7,6 +7,9 @@ from tallynet.phone.interface import RefusedError
 from tallynet.phone.platform import Platform, ServerError
 
 MAX_BACKOFF_SECONDS = 60
+# So many `overloaded` answers end a pass. The other servers are then busy too, and each further
+# refusal would cost them a handshake.
+MAX_OVERLOADED_COUNT = 2
 PERMANENT_CODES = (
     "invalid_request",
     "invalid_signature",
@@ -44,6 +47,7 @@ class Failover:
         self._deadline = platform.read_time() + timeout_seconds
         self._max_backoff_seconds = max_backoff_seconds
         self._failed_urls: set[str] = set()  # in this pass
+        self._overloaded_urls: set[str] = set()  # a part of them
         self._refusing_urls: dict[str, str] = {}  # by error code
         self._backoff_seconds = 1.0
 
@@ -56,7 +60,9 @@ class Failover:
         hints, random = self._hints, self._platform.random
         while self.remaining_seconds > 0:
             delays = {url: self.get_retry_delay(url) for url in urls}
-            if candidates := [u for u in urls if u not in self._failed_urls and not delays[u]]:
+            if len(self._overloaded_urls) >= MAX_OVERLOADED_COUNT:
+                delays = {url: self.get_retry_delay(url) for url in self._overloaded_urls}
+            elif candidates := [u for u in urls if u not in self._failed_urls and not delays[u]]:
                 if hints.last_url not in candidates:
                     hints.last_url = random.choice(candidates)
                 return hints.last_url
@@ -67,6 +73,7 @@ class Failover:
                 break
             await self._platform.sleep(delay)
             self._failed_urls.clear()
+            self._overloaded_urls.clear()
         return None
 
     def get_retry_delay(self, url: str) -> float:
@@ -78,6 +85,8 @@ class Failover:
 
     def record_failure(self, url: str, error: ServerError, server_count: int) -> None:
         self._failed_urls.add(url)
+        if error.code == "overloaded":
+            self._overloaded_urls.add(url)
         if self._hints.last_url == url:
             self._hints.last_url = None
         if self.remaining_seconds > 0 or url not in self.failures:  # the deadline is no cause

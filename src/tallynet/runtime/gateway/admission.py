@@ -2,6 +2,10 @@
 
 All connections of an address meet here, so its limits hold however many workers serve them. Those
 for connections apply before the TLS handshake.
+
+Refused phones return, so a refusal must cost the peer's loop almost nothing. While the peer is
+overloaded, workers answer new connections by themselves. While those are behind too, connections
+wait in the kernel.
 """
 
 import asyncio
@@ -15,10 +19,10 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
+from tallynet.protocol.roles.gateway.answers import RETRY_AFTER_SECONDS, Answer, RefusalError
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.protocol.roles.gateway.routes import ROUTES
-from tallynet.runtime.gateway.channel import Channel, PhoneAnswer, PhoneRequest
+from tallynet.runtime.gateway.channel import Channel, ConnectionOrder, PhoneAnswer, PhoneRequest
 from tallynet.runtime.gateway.worker_pool import WorkerPool
 from tallynet.runtime.hosts import parse_address
 
@@ -28,7 +32,9 @@ if TYPE_CHECKING:
 MAX_CONNECTION_COUNT = 4_096
 MAX_QUEUED_COUNT = 256  # of the requests that wait for the peer
 ADDRESS_BURST_SECONDS = 10
-ACCEPT_RETRY_SECONDS = 0.1
+ACCEPT_RETRY_SECONDS = 0.05
+# `Retry-After` grows until the refused phones return at this rate a second, but only to its limit.
+RETURN_RATE, MAX_RETRY_AFTER_SECONDS = 100, 10
 # Of connections, and of requests. The peer's pings and its log wait for each iteration of its loop.
 ITEMS_PER_ITERATION = 16
 
@@ -52,12 +58,15 @@ class Admission:
         submit_request: SubmitRequest,
         request_rate: int,
         get_max_body_bytes: Callable[[], int],
+        is_overloaded: Callable[[], bool],
     ) -> None:
         """An address may connect at twice its `request_rate` a second, so it first gets 429."""
         self.pool = WorkerPool(peer_directory, self)
         self._loop = asyncio.get_running_loop()
         self._submit_request = submit_request
         self._get_max_body_bytes = get_max_body_bytes
+        self._is_overloaded = is_overloaded
+        self._retry_time = 0.0  # for the last refused connection
         burst = ADDRESS_BURST_SECONDS * request_rate
         self._request_limiter = RateLimiter("requests of an address", request_rate, burst)
         self._connection_limiter = RateLimiter("connections", 2 * request_rate, 2 * burst)
@@ -91,20 +100,25 @@ class Admission:
         self._queue.clear()
         self.pool.close()
 
-    def accept_connection(self, connection: socket.socket) -> None:
+    def accept_connection(self, connection: socket.socket) -> bool:
+        """Return False if it is closed because this server has no capacity for any connection."""
         with connection:
+            if len(self._groups) >= MAX_CONNECTION_COUNT:
+                return False
             try:
                 group = get_address_group(connection.getpeername()[0])
-                is_full = len(self._groups) >= MAX_CONNECTION_COUNT
-                if is_full or self._address_counts[group] >= self._max_address_count:
-                    return
+                if self._address_counts[group] >= self._max_address_count:
+                    return True
                 self._connection_limiter.take_token(group, time.monotonic())
             except (OSError, RefusalError):  # the first if it has been reset
-                return
-            connection_id = next(self._connection_ids)
-            if self.pool.pass_connection(connection, connection_id, self._get_max_body_bytes()):
-                self._groups[connection_id] = group
+                return True
+            is_refused = 2 * len(self._queue) > MAX_QUEUED_COUNT or self._is_overloaded()
+            delay = self._reserve_retry_delay() if is_refused else 0
+            order = ConnectionOrder(next(self._connection_ids), self._get_max_body_bytes(), delay)
+            if is_passed := self.pool.pass_connection(connection, order):
+                self._groups[order.connection_id] = group
                 self._address_counts[group] += 1
+            return is_passed
 
     def handle_closure(self, connection_id: int) -> None:
         self._address_counts[group := self._groups.pop(connection_id)] -= 1
@@ -129,6 +143,13 @@ class Admission:
     def record_duration(self, route: str, status_code: int, seconds: float) -> None:
         self.durations.labels(route if route in ROUTES else "other", status_code).observe(seconds)
 
+    def _reserve_retry_delay(self) -> int:
+        now = time.monotonic()
+        delay = max(self._retry_time + 1 / RETURN_RATE - now, RETRY_AFTER_SECONDS)
+        delay = min(delay, MAX_RETRY_AFTER_SECONDS)
+        self._retry_time = now + delay
+        return round(delay)
+
     def _submit_requests(self) -> None:
         for _ in range(min(len(self._queue), ITEMS_PER_ITERATION)):
             request, send_answer = self._queue.popleft()
@@ -152,7 +173,10 @@ class Admission:
             except BlockingIOError:
                 return
             except OSError:  # such as too many open files
-                self._loop.remove_reader(listener.fileno())
-                self._loop.call_later(ACCEPT_RETRY_SECONDS, self._resume_listener, listener)
-                return
-            self.accept_connection(connection)
+                break
+            if not self.accept_connection(connection):
+                break
+        else:
+            return
+        self._loop.remove_reader(listener.fileno())
+        self._loop.call_later(ACCEPT_RETRY_SECONDS, self._resume_listener, listener)

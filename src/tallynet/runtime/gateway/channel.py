@@ -13,10 +13,16 @@ from typing import Any, NamedTuple
 
 from tallynet.protocol.roles.gateway.answers import Answer
 
-# It accompanies the descriptor of each connection: the connection's id, and its limit for a body.
-CONNECTION_HEADER = struct.Struct("=QQ")
+# It accompanies the descriptor of each connection: a `ConnectionOrder`.
+CONNECTION_HEADER = struct.Struct("=QQQ")
 READ_BYTES = 2**17
 _FRAME_HEADER = struct.Struct("=Q")  # the size of a pickled list of messages
+
+
+class ConnectionOrder(NamedTuple):
+    connection_id: int
+    max_body_bytes: int
+    retry_after_seconds: int  # unless it is 0, the worker itself answers 503
 
 
 class PhoneRequest(NamedTuple):

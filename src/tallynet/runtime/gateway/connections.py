@@ -11,6 +11,8 @@ from typing import Any, NamedTuple
 
 from aiohttp import web
 
+from tallynet.runtime.gateway.channel import ConnectionOrder
+
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
 IDLE_TIMEOUT_SECONDS = 15.0  # until the headers of the next request are complete
 # Half of it is left for the last request. A client that reads no answer is dropped at its end.
@@ -20,14 +22,15 @@ _DISABLED_LOGGER = logging.Logger("aiohttp.server", logging.CRITICAL)
 
 
 class ConnectionState(NamedTuple):
-    connection_id: int
-    max_body_bytes: int
+    order: ConnectionOrder
     start_time: float
     is_closed: asyncio.Event
 
     @property
     def is_reusable(self) -> bool:
-        """Whether the connection has the time for another request."""
+        """Whether the connection is admitted, and has the time for another request."""
+        if self.order.retry_after_seconds:
+            return False
         return time.monotonic() < self.start_time + LIFETIME_SECONDS / 2
 
 
@@ -49,10 +52,10 @@ class HttpsServer(web.Server):
         self._states: dict[Any, ConnectionState] = {}  # by handler
 
     def accept_connection(
-        self, connection: socket.socket, connection_id: int, max_body_bytes: int
+        self, connection: socket.socket, order: ConnectionOrder
     ) -> asyncio.Task[None]:
         """Return a task that ends with the connection."""
-        state = ConnectionState(connection_id, max_body_bytes, time.monotonic(), asyncio.Event())
+        state = ConnectionState(order, time.monotonic(), asyncio.Event())
         self._tasks.add(task := asyncio.create_task(self._serve_connection(connection, state)))
         task.add_done_callback(self._tasks.discard)
         return task

@@ -37,10 +37,13 @@ class Frontend:
         route, start_time = f"{request.method} {request.path}", time.monotonic()
         if (state := self.server.find_state(request)) is None:
             raise web.HTTPRequestTimeout
+        connection_id, max_body_bytes, retry_after_seconds = state.order
         try:
-            body = await self._read_body(request, state.max_body_bytes)
+            if retry_after_seconds:
+                raise RefusalError("overloaded", "this server admits no visit", retry_after_seconds)
+            body = await self._read_body(request, max_body_bytes)
             query = dict(request.query)
-            answer = await self._submit_request(state.connection_id, start_time, route, query, body)
+            answer = await self._submit_request(connection_id, start_time, route, query, body)
         except RefusalError as error:
             answer = error.answer
             self._report_refusal(route, answer.status_code, time.monotonic() - start_time)

@@ -39,6 +39,7 @@ def serve_gateway(driver: Driver, config: GatewayConfig) -> Iterator[None]:
             driver.submit_phone_request,
             config.requests_per_address_second,
             gateway.compute_max_body_size,
+            lambda: gateway.is_overloaded,
         )
         resources.callback(admission.close)
         for listener in listeners:

@@ -18,7 +18,7 @@ _TLS_HANDSHAKE_TYPE = b"\x16"
 
 class SharedPort:
     def __init__(self, limits: TransportLimits) -> None:
-        self.accept_phone: Callable[[socket.socket], None] = socket.socket.close
+        self.accept_phone: Callable[[socket.socket], object] = socket.socket.close
         self._limits = limits
         self._loop = asyncio.get_running_loop()
         self._waiting: dict[socket.socket, asyncio.TimerHandle] = {}  # oldest first

@@ -15,6 +15,7 @@ from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
 from tallynet.runtime.gateway.channel import (
     CONNECTION_HEADER,
     Channel,
+    ConnectionOrder,
     JobRequest,
     JobResult,
     PhoneAnswer,
@@ -75,20 +76,19 @@ class Worker:
             if not header:
                 self._is_peer_closed.set()
                 return
-            self._accept_connection(descriptors, *CONNECTION_HEADER.unpack(header))
+            self._accept_connection(descriptors, ConnectionOrder(*CONNECTION_HEADER.unpack(header)))
 
-    def _accept_connection(
-        self, descriptors: list[int], connection_id: int, max_body_bytes: int
-    ) -> None:
+    def _accept_connection(self, descriptors: list[int], order: ConnectionOrder) -> None:
         """`descriptors` is empty if this process has too many open files."""
 
         def report_closure(_: object = None) -> None:
-            self._schedule_report().closed_ids.append(connection_id)
+            self._schedule_report().closed_ids.append(order.connection_id)
 
         self._schedule_report()
         if descriptors:
-            connection, server = socket.socket(fileno=descriptors[0]), self._frontend.server
-            task = server.accept_connection(connection, connection_id, max_body_bytes)
+            task = self._frontend.server.accept_connection(
+                socket.socket(fileno=descriptors[0]), order
+            )
             task.add_done_callback(report_closure)
         else:
             report_closure()

@@ -22,6 +22,7 @@ from tallynet.protocol.interface import Job
 from tallynet.runtime.gateway.channel import (
     CONNECTION_HEADER,
     Channel,
+    ConnectionOrder,
     JobRequest,
     JobResult,
     PhoneRequest,
@@ -87,16 +88,14 @@ class _WorkerHandle:
         self.wait_start_time = time.monotonic()  # of the oldest message without any reply since
         self.cpu_seconds = 0.0
 
-    def pass_connection(
-        self, connection: socket.socket, connection_id: int, max_body_bytes: int
-    ) -> bool:
+    def pass_connection(self, connection: socket.socket, order: ConnectionOrder) -> bool:
         """Return False if the worker has died, or is hundreds of connections behind."""
-        header = CONNECTION_HEADER.pack(connection_id, max_body_bytes)
+        header = CONNECTION_HEADER.pack(*order)
         try:
             socket.send_fds(self._descriptors, [header], [connection.fileno()])
         except OSError:
             return False
-        self._connection_ids.add(connection_id)
+        self._connection_ids.add(order.connection_id)
         self.wait_start_time = min(self.wait_start_time, time.monotonic())
         return True
 
@@ -171,13 +170,11 @@ class WorkerPool:
         while self._workers:
             self._workers.pop().kill_process()
 
-    def pass_connection(
-        self, connection: socket.socket, connection_id: int, max_body_bytes: int
-    ) -> bool:
+    def pass_connection(self, connection: socket.socket, order: ConnectionOrder) -> bool:
         """Return whether a worker has got a duplicate of `connection`."""
         self.start()
         worker = self._select_worker()
-        return bool(worker and worker.pass_connection(connection, connection_id, max_body_bytes))
+        return bool(worker and worker.pass_connection(connection, order))
 
     def start_job(self, job: Job, callback: Callable[[Any], None]) -> bool:
         """Return False if no worker is ready."""

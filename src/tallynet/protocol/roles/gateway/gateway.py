@@ -23,7 +23,7 @@ from tallynet.protocol.messages.gateway import (
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.gateway.activity import PhoneActivity
-from tallynet.protocol.roles.gateway.answers import Answer
+from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
 from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector
@@ -102,6 +102,7 @@ class Gateway:
         self.polls = ChainPolls(environment, detector, random, history, finality)
         self._searches = VectorSearches(environment, detector, history, self.polls)
         self._history = history
+        self._votes = votes
         self._vote_ids = view.vote_ids
         self.signer = Signer(
             environment,
@@ -158,6 +159,16 @@ class Gateway:
 
     def _dispatch_content(self, source: int, content: Content) -> None:
         self.handlers[type(content)](source, content)
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether it refuses votes."""
+        try:
+            self._votes.check_capacity()
+            self._collector.check_capacity()
+        except RefusalError:
+            return True
+        return False
 
     def compute_max_body_size(self) -> int:
         return compute_max_payload_size(self._history.epoch.settings.task) + MAX_ENVELOPE_BYTES

@@ -14,11 +14,14 @@ import org.tallynet.voter.ServerList.Server;
 /** Chooses the servers of one visit, backs off between passes, and keeps the visit's deadline. */
 final class Failover {
     private static final long MAX_BACKOFF_MILLIS = 60_000;
+    // So many such answers end a pass: the other servers are then busy too.
+    private static final int MAX_OVERLOADED_COUNT = 2;
 
     private final Random random = new SecureRandom();
     private final long deadlineMillis;
     private final Map<String, Long> retryTimesByUrl;
     private final Set<String> failedUrls = new HashSet<>();
+    private final Set<String> overloadedUrls = new HashSet<>();
     private final Map<String, String> refusingUrlsByCode = new HashMap<>();
     private int passCount;
 
@@ -38,13 +41,20 @@ final class Failover {
             Server selected = null;
             int candidateCount = 0;
             long delayMillis = Long.MAX_VALUE;
+            boolean isOverloaded = overloadedUrls.size() >= MAX_OVERLOADED_COUNT;
             for (Server server : servers) {
+                if (isOverloaded && !overloadedUrls.contains(server.url)) {
+                    continue;
+                }
                 delayMillis = Math.min(delayMillis, getRetryDelayMillis(server));
                 if (!failedUrls.contains(server.url)
                         && getRetryDelayMillis(server) == 0
                         && random.nextInt(++candidateCount) == 0) {
                     selected = server;
                 }
+            }
+            if (delayMillis == Long.MAX_VALUE) {
+                delayMillis = 0; // a new list has dropped the overloaded servers
             }
             if (selected != null) {
                 return selected;
@@ -58,6 +68,7 @@ final class Failover {
             }
             sleepMillis(delayMillis);
             failedUrls.clear();
+            overloadedUrls.clear();
         }
         return null;
     }
@@ -76,6 +87,9 @@ final class Failover {
     void recordFailure(Server server, ServerFailure failure, int serverCount)
             throws RefusedException {
         failedUrls.add(server.url);
+        if ("overloaded".equals(failure.code)) {
+            overloadedUrls.add(server.url);
+        }
         if (failure.isPermanent()) {
             String otherUrl = refusingUrlsByCode.put(failure.code, server.url);
             if (serverCount == 1 || otherUrl != null && !otherUrl.equals(server.url)) {
