@@ -76,3 +76,14 @@ def test_lost_holder_withdraws_no_vote_that_its_delegate_still_awaits():
         fleet.advance_time(0.1)
 
     assert not sent_counts[UploadRequest]
+
+
+def test_standbys_get_the_first_votes_of_a_height_without_a_rebuild():
+    fleet = Fleet(absent_count=1_000)
+    assert fleet.simulation.chain.epoch.layout.slice_count > 1
+    sent_counts = count_sent_messages(fleet.simulation)
+
+    fleet.submit_votes(fleet.phones, 1)
+    fleet.advance_time(5)
+
+    assert sent_counts[StoreFragments] and not sent_counts[RestoreRequest]

@@ -144,6 +144,7 @@ class Attempt:
             height_state.reconstruction.discard_vote,
             lambda: self.holder.needs_replicas,
             lambda: self.holder.is_voting_ending,
+            lambda: store.allows_hedges,
         )
         late_delegates = LateDelegates(
             environment, detector, disk, history, services.labels, cell, height_state.codec, bases

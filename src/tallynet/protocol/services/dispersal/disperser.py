@@ -94,6 +94,7 @@ class Disperser:
         on_eviction: Callable[[int, VoteId], None],
         needs_replicas: Callable[[], bool],
         is_voting_ending: Callable[[], bool],
+        has_standbys: Callable[[], bool] = lambda: False,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -104,6 +105,7 @@ class Disperser:
         self._on_eviction = on_eviction
         self._needs_replicas = needs_replicas
         self._is_voting_ending = is_voting_ending
+        self._has_standbys = has_standbys
         self._epoch = epoch
         self._cell = cell
         self._codec = codec
@@ -383,7 +385,10 @@ class Disperser:
             sender.queue_copy(dispersal, index, holder)
         is_burst = self._clock.now <= self._burst_end_time + self._timing.tick_interval_seconds
         is_small = is_replicated(max(map(len, dispersal.fragments)), cell.slice_count)
-        if len(cell.holders) - 1 in indices and is_small and not is_burst:
+        is_due = is_small and not is_burst
+        if dispersal.voter not in self._epoch.registry.acceptors:
+            is_due = self._has_standbys()  # they would otherwise have the phone's vote rebuilt
+        if len(cell.holders) - 1 in indices and is_due:
             count = 2 if dispersal.is_late or self._needs_replicas() else 1
             for index, holder in _list_replicas(cell, absent, count):
                 sender.queue_copy(dispersal, index, holder, is_replica=True)
