@@ -79,6 +79,10 @@ class Cell:
     demoted: PeerSet = NO_PEERS  # see `Decision.demoted`
 
     @property
+    def has_phones(self) -> bool:
+        return len(self.voters) > len(self.holders) + len(self.other_voters)
+
+    @property
     def required_fragment_count(self) -> int:
         """The number of distinct durable fragments at which a vote is admitted: 88 of 96."""
         return count_required_fragments(len(self.holders))

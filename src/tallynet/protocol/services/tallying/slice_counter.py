@@ -3,13 +3,17 @@
 Votes are counted as their fragments arrive, without waiting for the cell's log. Once the closed set
 is known, the rest is added, and the votes that it does not admit are subtracted again. No count
 leaves this peer before that.
+
+In a cell with phones, jobs decode and sort most slices, so that other processes can do it.
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 
 from tallynet.protocol.chain.vote_slices import rebuild_slices
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.outbox import Outbox
+from tallynet.protocol.interface import Job
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.services.tallying.fragment_store import FragmentStore, VoteKey
@@ -18,12 +22,17 @@ from tallynet.tally import steps
 from tallynet.tally.accumulator import Accumulator
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.delta_counting import SliceBuffer
+from tallynet.tally.histogram import Tally
 from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.steps import MERGE_NANOSECONDS, Steps
 from tallynet.tally.vector import DecodeError, split_range
 
 # A step decodes slices of this estimated CPU time. Until the cell closes, fewer wait for more.
 STEP_NANOSECONDS = 10_000_000
+# A larger job delays its worker's phones. A smaller one leaves this peer more entries to merge.
+JOB_NANOSECONDS = 60_000_000
+MAX_JOB_COUNT = 3
+_JOB_START_COST_DIVISOR = 10  # this peer only reads and sends the slices
 _NANOSECONDS_PER_BYTE = 40
 _NANOSECONDS_PER_PROBE = 4
 _NANOSECONDS_PER_SLICE = 3_000
@@ -36,6 +45,15 @@ def estimate_counting_nanoseconds(byte_count: int, probe_count: int) -> int:
     """Return the CPU time for one slice."""
     variable_cost = _NANOSECONDS_PER_BYTE * byte_count + _NANOSECONDS_PER_PROBE * probe_count
     return _NANOSECONDS_PER_SLICE + variable_cost
+
+
+def count_job_slices(
+    codec: VectorCodec, slices: list[bytes], start: int, stop: int
+) -> Tally | DecodeError:
+    try:
+        return codec.count_slices(slices, start, stop).narrow_entries()
+    except DecodeError as error:
+        return error
 
 
 class SliceCounter:
@@ -63,6 +81,11 @@ class SliceCounter:
         self._backlog_cost = 0
         self._is_backlog_due = False
         self._is_counting = False
+        # With one slice, most holders would first rebuild each vote here.
+        self._uses_jobs = cell.has_phones and cell.slice_count > 1
+        self._job_count = 0  # of those whose votes are in `_counted`, and not in `_accumulator`
+        self._job_results: list[Tally] = []
+        self._is_cancelled = False
         self._corrupt_parity: set[VoteKey] = set()
         self.closed_set: Admissions | None = None
         self._is_closed_set_applied = False
@@ -99,6 +122,7 @@ class SliceCounter:
 
     def cancel_counting(self) -> None:
         self.remove_listener()
+        self._is_cancelled = True
         self._work.cancel_steps()
 
     def _add_to_backlog(self, vote: VoteKey) -> bool:
@@ -120,13 +144,29 @@ class SliceCounter:
             self._work.submit_steps(self._run_counting())
 
     def _has_work(self) -> bool:
+        if self._job_results or self._is_job_due():
+            return True
+        if self._job_count:
+            return False
         is_complete = self.closed_set is not None and not self.missing_votes
-        is_due = is_complete or self._is_backlog_due or self._backlog_cost >= STEP_NANOSECONDS
-        return is_due and self.tally is None
+        is_full = not self._uses_jobs and self._backlog_cost >= STEP_NANOSECONDS
+        return (is_complete or self._is_backlog_due or is_full) and self.tally is None
+
+    def _is_job_due(self) -> bool:
+        """The closed set is applied only while no job runs."""
+        is_closing = self.closed_set is not None and not self._is_closed_set_applied
+        is_full = self._backlog_cost >= JOB_NANOSECONDS and self._job_count < MAX_JOB_COUNT
+        return self._uses_jobs and is_full and not is_closing
 
     def _run_counting(self) -> Steps[None]:
         while self._has_work():
-            if self.closed_set is not None and not self._is_closed_set_applied:
+            if self._job_results:
+                tally = PagedTally.from_tally(self._job_results.pop())
+                yield from self._accumulator.add_tally(tally)
+                self._job_count -= 1
+            elif self._is_job_due():
+                yield self._start_job()
+            elif self.closed_set is not None and not self._is_closed_set_applied:
                 yield from self._apply_closed_set(self.closed_set)
             elif self._backlog:
                 yield from self._count_votes(*self._take_backlog())
@@ -151,11 +191,11 @@ class SliceCounter:
         self.missing_votes = {v: None for v in closed_set.items() if v not in self._counted}
         self.add_votes(self._fragments.locations)  # in the order of the rows
 
-    def _take_backlog(self) -> tuple[list[VoteKey], int]:
+    def _take_backlog(self, max_cost: int | None = None) -> tuple[list[VoteKey], int]:
         votes, cost = [], 0
         for vote, vote_cost in self._backlog.items():
             votes.append(vote)
-            if (cost := cost + vote_cost) >= STEP_NANOSECONDS:
+            if (cost := cost + vote_cost) >= (max_cost or STEP_NANOSECONDS):
                 break
         for vote in votes:
             del self._backlog[vote]
@@ -163,12 +203,40 @@ class SliceCounter:
         self._is_backlog_due &= bool(self._backlog)
         return votes, cost
 
-    def _count_votes(self, votes: list[VoteKey], cost: int) -> Steps[None]:
-        """A slice that cannot be decoded is discarded, and then restored like a lost one."""
+    def _start_job(self) -> int:
+        """Return the estimated nanoseconds that this has taken."""
+        votes, cost = self._take_backlog(JOB_NANOSECONDS)
+        if slices := self._read_uncounted_slices(votes):
+            self._counted.update(slices)
+            self._job_count += 1
+            job = Job(count_job_slices, (self._codec,), (list(slices.values()), *self._range))
+            self._outbox.submit_job(job, partial(self._handle_job_result, list(slices)))
+        return cost // _JOB_START_COST_DIVISOR
+
+    def _handle_job_result(self, votes: list[VoteKey], result: Tally | DecodeError | None) -> None:
+        """After a failure, this peer counts by itself, which also finds a corrupt slice."""
+        if self._is_cancelled:
+            return
+        if isinstance(result, Tally):
+            self._job_results.append(result)
+        else:
+            self._uses_jobs = False
+            self._job_count -= 1
+            self._counted.difference_update(votes)
+            if lost_votes := [vote for vote in votes if not self._add_to_backlog(vote)]:
+                self._handle_lost_votes(lost_votes)
+        self._resume_counting()
+
+    def _read_uncounted_slices(self, votes: list[VoteKey]) -> dict[VoteKey, bytes]:
         votes = [vote for vote in votes if vote not in self._counted]
         slices = dict(self._read_slices(votes))
         if lost_votes := [vote for vote in votes if vote not in slices]:
             self._handle_lost_votes(lost_votes)
+        return slices
+
+    def _count_votes(self, votes: list[VoteKey], cost: int) -> Steps[None]:
+        """A slice that cannot be decoded is discarded, and then restored like a lost one."""
+        slices = self._read_uncounted_slices(votes)
         buffer = self._buffer = self._buffer or self._codec.create_buffer(*self._range)
         try:
             self._codec.buffer_slices(buffer, list(slices.values()))
