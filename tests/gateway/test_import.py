@@ -35,7 +35,7 @@ def test_imported_phones_vote_after_a_server_has_lost_its_disk(tmp_path, monkeyp
         assert issue_indices(backend, PUBLIC_KEYS[:2]) == [3, 4]
         assert import_phones(backend, client, PUBLIC_KEYS[1:6]) == [4, 5, 6, 7, 8]
 
-        lines = ["", *(f" {key.hex().upper()}" for key in PUBLIC_KEYS[6:] * 2), ""]
+        lines = ["Public key", "", *(f' "{key.hex().upper()}",' for key in PUBLIC_KEYS[6:] * 2), ""]
         (tmp_path / "keys.txt").write_bytes("\r\n".join(lines).encode("utf-8-sig"))
         arguments = ("gateway", "import", directory, path, tmp_path / "keys.txt", "--cohort", "es")
         for _ in range(2):

@@ -23,7 +23,7 @@ from tallynet.runtime.directory import SERVER_LIST_NAME
 from tallynet.runtime.documents import parse_file, read_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, GatewayConfig
-from tallynet.voter_protocol.fields import INDEX
+from tallynet.voter_protocol.fields import INDEX, PUBLIC_KEY_BYTES
 from tallynet.voter_protocol.statements import Ticket
 
 MAX_KEY_FILE_BYTES = 2**29  # of 4,000,000 keys
@@ -192,11 +192,14 @@ def import_keys(
 
 
 def _parse_keys(data: bytes) -> list[bytes]:
-    keys = []
+    """A title or a header is too short to be a mistyped first key."""
+    keys: list[bytes] = []
     for number, line in enumerate(data.decode("utf-8-sig").splitlines(), 1):
         try:
-            key = bytes.fromhex(line)
+            key = bytes.fromhex(line.strip(' \t",;'))
         except ValueError as error:
+            if not keys and len(line) < PUBLIC_KEY_BYTES:
+                continue
             raise ValueError(f"line {number} is no public key in hexadecimal: {error}") from error
         if key:
             keys.append(key)
