@@ -404,4 +404,6 @@ def test_phones_change_no_role_and_are_spread_over_the_cells(phone_count, slice_
     cells = [placement.collect_voters(PeerSet.from_index(index)) for index in range(2)]
     assert cells[0] | cells[1] == placement.registry.indices and not cells[0] & cells[1]
     assert abs(len(cells[0]) - len(cells[1])) <= 1
-    assert all(voter in cells[placement.find_cell_index(voter)] for voter in range(1_000))
+    layout = Layout(settings, placement, placement.reachable)
+    assert all(voter in cells[layout.get_cell(voter).index] for voter in range(1_000))
+    assert layout.get_cell(18 + phone_count) is None

@@ -46,15 +46,15 @@ class PeerSet:
 
     @classmethod
     def from_indices(cls, indices: Iterable[int]) -> "PeerSet":
-        bitmap, high_indices = bytearray(), []
+        bits, high_indices = 0, []
         for index in indices:
-            if index >= CHUNK_BITS:
+            if index < CHUNK_BITS:
+                bits |= 1 << index
+            else:
                 high_indices.append(index)
-                continue
-            if (byte_index := index >> 3) >= len(bitmap):
-                bitmap += bytes(byte_index + 1 - len(bitmap))
-            bitmap[byte_index] |= 1 << (index & 7)
-        peers = cls(int.from_bytes(bitmap, "little"))
+        peers = cls(bits)
+        if not high_indices:
+            return peers
         if len(high_indices) > _MAX_LOOP_LENGTH:
             return peers | cls.from_array(np.array(high_indices))
         for index in high_indices:
@@ -177,8 +177,8 @@ class PeerSet:
 
     def __contains__(self, index: int) -> bool:
         if index < CHUNK_BITS:
-            return bool(self._bits >> index & 1)
-        return bool(self._high.get(index // CHUNK_BITS, 0) >> index % CHUNK_BITS & 1)
+            return self._bits >> index & 1 == 1
+        return self._high.get(index // CHUNK_BITS, 0) >> index % CHUNK_BITS & 1 == 1
 
     def __iter__(self) -> Iterator[int]:
         for number, bits in self._list_chunks() if self._high else ((0, self._bits),):
@@ -194,7 +194,7 @@ class PeerSet:
         return self._bits.bit_count() + self._high_count
 
     def __bool__(self) -> bool:
-        return self._bits != 0 or bool(self._high)
+        return self._bits != 0 or self._high != _NO_CHUNKS
 
     def __or__(self, other: "PeerSet") -> "PeerSet":
         if self._high and other._high:

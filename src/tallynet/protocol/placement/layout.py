@@ -249,6 +249,7 @@ class Layout:
     ) -> None:
         registry, members = placement.registry, placement.members
         self._find_ordinal = members.find_ordinal
+        self._has_expired_members = bool(registry.expired & members.indices)  # before version 2
         self.placement = placement
         self.reachable = reachable & registry.acceptors
         self.absent = registry.acceptors - reachable
@@ -290,8 +291,12 @@ class Layout:
         )
 
     def get_cell(self, voter: int) -> Cell | None:
-        cell_index = self.placement.find_cell_index(voter)
-        return None if cell_index is None else self.cells[cell_index]
+        placement = self.placement
+        if (ordinal := self._find_ordinal(voter)) is None:
+            return self.cells[voter % placement.cell_count] if voter in placement.phones else None
+        if self._has_expired_members and voter in placement.registry.expired:
+            return None
+        return self.cells[placement.cell_indices.item(ordinal)]
 
     def is_holder(self, peer: int) -> bool:
         return (cell := self.get_cell(peer)) is not None and peer in cell.rule.members

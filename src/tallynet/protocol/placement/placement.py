@@ -172,15 +172,6 @@ class Placement:
         voters: Indices = self._by_rank[self._cells_by_rank == cell_index]
         return voters
 
-    def find_cell_index(self, voter: int) -> int | None:
-        """Return None if `voter` is not registered."""
-        if voter not in self.registry.members:
-            return None
-        if (ordinal := self.members.find_ordinal(voter)) is None:
-            return voter % self.cell_count
-        cell_index: int = self.cell_indices.item(ordinal)
-        return cell_index
-
     def collect_voters(self, cells: PeerSet) -> PeerSet:
         """Return the acceptors and the phones of `cells`."""
         if len(cells) == self.cell_count:

@@ -34,7 +34,10 @@ class ReceiptReporter:
         self._height = store.epoch.height
         unlisted = cell.voters - store.epoch.ledger.voters
         self._awaited = unlisted - PeerSet.from_indices(voter for voter, _ in store.fragments)
-        self._awaited_count = len(self._awaited)
+        # A count of the phones would take a pass over the fleet, so they have a running one.
+        self._awaited_phones = self._awaited - store.epoch.registry.acceptors
+        self._awaited_phone_count = len(self._awaited_phones)
+        self._awaited -= self._awaited_phones
         self._logged = NO_PEERS  # the voters of the last call of `discard_votes`
         self._absent = store.epoch.layout.absent
         self._unreported: dict[FragmentKey, None] = {}
@@ -43,7 +46,7 @@ class ReceiptReporter:
     @property
     def awaited_count(self) -> int:
         """The number of voters that are present, and of whose votes this holder knows nothing."""
-        return self._awaited_count - len(self._awaited & self._absent)
+        return len(self._awaited - self._absent) + self._awaited_phone_count
 
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent = absent
@@ -76,9 +79,10 @@ class ReceiptReporter:
         return is_due
 
     def _remove_awaited(self, voters: PeerSet) -> None:
-        if removed := voters & self._awaited:
-            self._awaited -= removed
-            self._awaited_count -= len(removed)
+        self._awaited -= voters
+        if self._awaited_phone_count:
+            self._awaited_phone_count -= len(voters & self._awaited_phones)
+            self._awaited_phones -= voters
 
     def _send_receipts(self, leader: int, keys: Iterable[FragmentKey]) -> None:
         groups: dict[object, list[FragmentKey]] = defaultdict(list)
