@@ -214,7 +214,7 @@ def test_enrollment_key_returns_no_void_certificate_of_another_key(create_stoppe
 
 def test_capacity_is_limited_only_by_the_unused_indices(create_stopped_cluster):
     cluster = create_stopped_cluster(1)
-    sign_order("add", cluster, "a", "--capacity", 10**6)
+    sign_order("add", cluster, "a", "--capacity", 2**24 - 50_000)
     assert "indices" in sign_order("add", cluster, "b", "--capacity", 10**5, exit_code=1)
 
 

@@ -49,6 +49,7 @@ def work(monkeypatch):
         count_calls(peer_set, name, "chunks", count_unshared_chunks)
     count_calls(peer_set, "_intersect_chunks", "chunks", lambda a, b: min(len(a), len(b)))
     count_calls(peer_set, "_is_subset", "chunks", lambda left, _: len(left))
+    count_calls(peer_set, "_split_bitmap", "chunks", lambda bitmap: 8 * len(bitmap) // CHUNK_BITS)
     for name in ("_list_chunks", "build_array", "build_mask"):
         count_calls(PeerSet, name, "chunks", lambda peers, *_: len(peers._high))
     count_calls(
