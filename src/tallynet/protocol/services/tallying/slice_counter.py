@@ -31,7 +31,8 @@ from tallynet.tally.vector import DecodeError, split_range
 STEP_NANOSECONDS = 10_000_000
 # A larger job delays its worker's phones. A smaller one leaves this peer more entries to merge.
 JOB_NANOSECONDS = 60_000_000
-MAX_JOB_COUNT = 3
+# Under overload they queue with new votes, and must get enough turns to displace those.
+MAX_JOB_COUNT = 12
 _JOB_START_COST_DIVISOR = 10  # this peer only reads and sends the slices
 _NANOSECONDS_PER_BYTE = 40
 _NANOSECONDS_PER_PROBE = 4
