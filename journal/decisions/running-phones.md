@@ -10,6 +10,8 @@
 - **Given up:** Phones restore no decision, labels or vote to servers. They need a list quorum, not one server. Tallies, decisions and members are one gateway's word; a record is checked against its certificate.
 - **Simulator:** `phone/` is coroutines over `platform.py`, so seeds run the real client (`simulation/phone_peer.py`). A protocol message to a phone is a violation.
 - **Replaced servers:** A removed gateway answers with only the later lists, and a phone keeps the newest list outside `state/`. Those replace `contacts.json`.
-- **Fleet size:** Against 7 simulated servers, the answers to a state request and to a vote have the same size at 1,000, 100,000 and 1,000,000 registered phones (`tests/gateway/test_fleet_size.py` runs the first two),
+- **Fleet size:** Against 7 simulated servers, the answers to a state request and to a vote have the same size at 1,000, 100,000 and 1,000,000 registered phones (a test, since replaced, ran the first two),
   and idle servers make the same calls at the last two. No round has ended at that size. A lone vote then costs the servers 120 ms under the profiler, in operations on 125 KB bitmaps; `cluster init` stops at
   65,536 rows, and a decision takes 1,000 joins. `peer run` on a phone also loads the genesis, which grows with the roster; a visit with a given `Task` does not.
+- **Memory at 1,000,000:** `tests/clients/test_fleet_size.py` now lets real Python and Java processes visit simulated gateways at both sizes; [the figures](../../docs/performance.md#phones-that-sleep) differ by under 1%.
+  The genesis is the one thing that grows, and only with the roster: loading it peaks at 0.24 MB for 1,000 rows, and at 16 MB for 65,536. A peer directory serves it at `/v1/genesis`, so it stays.
