@@ -1,6 +1,7 @@
 """An abort releases few votes, recovers those that it can, and takes no silence for a loss."""
 
 import pytest
+from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.released_votes import ReleasedVotes
@@ -484,6 +485,17 @@ def test_refused_vector_is_not_recovered_from_holders_without_the_log(first, sec
     leader = get_status(simulation, 0).cell_leader
     survivors = [peer for peer in servers if peer != leader][:2]
     cut = cut_links(simulation, [leader], survivors)
+    holders = simulation.chain.epoch.layout.cells[0].holders
+
+    def lose_standby_slices(_, holder, frame):
+        """A survivor keeps only its own fragment of `first`."""
+        for position, message in enumerate(frame):
+            if type(message) is StoreFragments and holder in survivors:
+                own = (get_id(first), holders.index(holder))
+                kept = [f for f in message.fragments if f.vote_id != own[0] or f[1:3] == own]
+                frame[position] = replace(message, fragments=kept)
+
+    simulation.hooks.on_send.insert(0, lose_standby_slices)
     assert wait_for_answer(simulation, voter, first) is VoteState.ACKNOWLEDGED
     assert not list_abort_reasons(simulation)
     simulation.wipe_peer(voter)
