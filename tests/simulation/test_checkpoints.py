@@ -3,6 +3,7 @@
 import pytest
 
 from tallynet.consensus.messages import Accept
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import VoteState
 from tallynet.protocol.messages.dispersal import StoreFragments, Upload
@@ -14,6 +15,7 @@ from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     PROMPT_CHANGES,
     TIMEOUT_SECONDS,
+    abort_attempt,
     admit_votes,
     count_sent_messages,
     get_status,
@@ -244,3 +246,16 @@ def test_quorum_time_of_the_record_precedes_a_checkpoint(monkeypatch):
     assert len(list_checkpoints(simulation)) == 1
     record = simulation.nodes[0].process.peer.requests.get_record(1)
     assert record.quorum_time == pytest.approx(quorum_time, abs=2)
+
+
+def test_checkpoint_that_keeps_a_bare_quorum_replaces_only_its_lost_peer():
+    """hang-613: the peers that an abort has left out may have partial links."""
+    simulation = start_network(10)
+    simulation.stop_peers(range(6, 10))
+    abort_attempt(simulation)
+    assert len(simulation.chain.epoch.layout.reachable) == 6
+    builder = simulation.nodes[0].process.peer._sequence.attempt._proposer._builder
+
+    peers = builder._restrict_to_layout(responders=PeerSet.from_indices([*range(5), *range(6, 10)]))
+
+    assert len(peers) == 6 and set(range(5)) < set(peers)

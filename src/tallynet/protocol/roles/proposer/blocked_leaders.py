@@ -79,6 +79,15 @@ class BlockedLeaders:
             connected, epoch.layout.absent if epoch.attempt > 2 else NO_PEERS
         )
 
+    def extend_to_quorum(self, peers: PeerSet, responders: PeerSet) -> PeerSet:
+        """Add as few of `responders` as a quorum needs, the absent ones last."""
+        absent = self._epoch.layout.absent
+        for peer in sorted(self._shuffle_peers(responders - peers), key=absent.__contains__):
+            if self._is_sufficient(peers):
+                break
+            peers |= PeerSet.from_indices([peer])
+        return peers
+
     def _exclude_servers(self, connected: PeerSet, candidates: PeerSet) -> PeerSet:
         """Remove as many servers of `candidates` from `connected` as the quorum can spare."""
         for peer in self._shuffle_peers(candidates & self._servers):

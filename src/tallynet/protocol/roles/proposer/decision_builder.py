@@ -250,11 +250,9 @@ class DecisionBuilder:
         return None
 
     def _restrict_to_layout(self, responders: PeerSet) -> PeerSet:
-        """Return the layout's peers among `responders`, unless those cannot run a height."""
-        registry = self._epoch.registry
+        """Return the layout's peers among `responders`, and as few others as a height needs."""
         peers = responders & (self._epoch.layout.reachable - self._supervisor.unreachable)
-        has_quorum = len(peers) >= registry.compute_decision_quorum(self._settings)
-        return peers if has_quorum and peers & registry.servers else responders
+        return self._supervisor.blocked_leaders.extend_to_quorum(peers, responders)
 
     def describe_fleet(self, leader: Leader, reachable: PeerSet) -> FleetState:
         has_enough_votes, evidence = self._supervisor.has_enough_votes, self._evidence

@@ -1,0 +1,8 @@
+# hang-613: a recovery checkpoint brought back every partly connected server
+
+- **Found by:** the simulator, seed 16510 on `b1cd4dc7`: 128 peers in 12 cells, of which 51 had partial links. One round had 9 aborts in 600 s, and did not end.
+- **Cause:** Each abort excludes the servers that blocked leaders miss, down to a bare quorum. The checkpoint that recovers its votes was to keep that layout. But if a single one of its peers was
+  reported as unreachable, the rest were no quorum, and it listed all responders again: about 100 instead of 77. So the layouts never converged.
+- **Fix:** It adds only as many responders as the quorum needs, and the absent ones last. The seed's round then ends after 3 aborts.
+- **Not changed:** An abort still believes a leader that is itself partly connected, and so excludes some fully connected peers. Convergence with a bare quorum remains a random search.
+- **Test:** `test_checkpoint_that_keeps_a_bare_quorum_replaces_only_its_lost_peer` checks the selection; the whole order of events ran only as that seed.
