@@ -1,10 +1,13 @@
 """What a steady stream of phones' votes costs the servers, and how long each vote waits."""
 
+from collections import defaultdict
+
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.messages.dispersal import StoreFragments, UploadRequest
-from tallynet.protocol.messages.tallying import RestoreRequest
+from tallynet.protocol.messages.tallying import RestoreRequest, TaskResult
+from tallynet.protocol.roles.holder import slice_standby
 from tests.gateway.simulated import Fleet
-from tests.simulation.support import count_sent_messages
+from tests.simulation.support import count_sent_messages, request_checkpoint
 
 
 def count_kept_votes(fleet, server):
@@ -87,3 +90,37 @@ def test_standbys_get_the_first_votes_of_a_height_without_a_rebuild():
     fleet.advance_time(5)
 
     assert sent_counts[StoreFragments] and not sent_counts[RestoreRequest]
+
+
+def test_new_standby_pulls_the_slices_of_earlier_phones_a_few_at_a_time(monkeypatch):
+    monkeypatch.setattr(slice_standby, "MAX_PULLED_PHONE_COUNT", 4)
+    fleet, requests = Fleet(absent_count=1_000), defaultdict(set)
+    fleet.submit_votes(fleet.phones[1:], 1)
+
+    def record_requests(process, _, frame):
+        for item in frame:
+            if type(item) is RestoreRequest:
+                key = (process.index, item.fragment_index)
+                requests[key, fleet.simulation.scheduler.now].add(item.voter)
+
+    fleet.simulation.hooks.on_send.append(record_requests)
+    fleet.simulation.stop_peers(fleet.simulation.chain.epoch.layout.cells[0].holders[:1])
+    fleet.submit_votes(fleet.phones[:1], 1)
+    fleet.advance_time(20)
+
+    assert max(map(len, requests.values())) <= 4
+    assert len(set().union(*requests.values())) > 10
+
+
+def test_checkpoint_far_below_the_quorum_elects_no_labels():
+    fleet, results = Fleet(absent_count=1_000), []
+    fleet.simulation.hooks.on_send.append(
+        lambda _, __, frame: results.extend(item for item in frame if type(item) is TaskResult)
+    )
+    for phones in (fleet.phones[:10], fleet.phones[10:]):
+        fleet.submit_votes(phones, 1)
+        request_checkpoint(fleet.simulation)
+        fleet.advance_time(5)
+
+    assert results
+    assert all(result.subject_height < result.height for result in results)

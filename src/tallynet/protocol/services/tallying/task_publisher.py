@@ -20,6 +20,9 @@ from tallynet.protocol.services.tallying.work_queue import WorkGroup
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.steps import Steps, estimate_codec_nanoseconds
 
+# With this many phones, a cell's participation is within that margin of the fleet's.
+MIN_PHONES_PER_CELL, QUORUM_MARGIN_PERCENT = 1_000, 5
+
 
 class OutputPublisher:
     def __init__(
@@ -51,7 +54,7 @@ class OutputPublisher:
         self.closing_time = -math.inf  # a consumer that is silent since then is probed
 
     def push_output(self, job: Job) -> None:
-        if self._plan.is_current and job.task is not None:
+        if self._plan.is_current and job.task is not None and not self._is_for_checkpoint(job):
             for consumer, edge in self._graph.list_consumers(job.task):
                 for executor in self._list_recipients(consumer):
                     if job.output is not None:
@@ -66,6 +69,23 @@ class OutputPublisher:
             else:
                 for peer in self._list_fixed_recipients(consumer):
                     self._outbox.open_connection(peer)
+
+    def _is_for_checkpoint(self, job: Job) -> bool:
+        """Return whether `job` has counted a cell of phones that has closed far below the quorum.
+
+        Its consumers would add the whole ledger and elect labels, which no decision needs. Phones
+        are spread evenly over the cells. If the guess is wrong, the proposer demands the output.
+        """
+        epoch = self._epoch
+        if job.kind is not TaskKind.COUNT or job.task is None or job.output is None:
+            return False
+        if len(epoch.registry.phones) < MIN_PHONES_PER_CELL * len(epoch.layout.cells):
+            return False
+        voters = epoch.layout.cells[job.task.group].voters
+        vote_count = job.output.voter_count + len(voters & epoch.ledger.voters)
+        return 100 * vote_count < (epoch.settings.quorum_percent - QUORUM_MARGIN_PERCENT) * len(
+            voters
+        )
 
     def _list_recipients(self, consumer: Task) -> list[int]:
         """A suspicion may be stale, so the owner gets the input even if a substitute does."""
