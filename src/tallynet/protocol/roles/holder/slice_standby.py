@@ -38,6 +38,8 @@ MAX_ABSENT_PERCENT = 40
 MAX_GAP_PERCENT = 25
 # A burst of votes has fewer entries. It is not streamed, since it keeps the links busy.
 MIN_STREAMED_ENTRY_COUNT = 4
+# A new standby lacks a slice of every phone so far. Rebuilding all at once would delay the voting.
+MAX_PULLED_PHONE_COUNT = 128
 
 
 @dataclass
@@ -219,7 +221,9 @@ class SliceStandby:
 
     def _pull_slices(self, slice_index: int, assignment: _Assignment, delay: float) -> None:
         """A vote is admitted before its last fragments arrive, so those get `delay` seconds."""
-        for vote, time in assignment.gap_times.items():
+        has_phones = self._store.epoch.registry.has_intermittent_peers
+        max_count = MAX_PULLED_PHONE_COUNT if has_phones and assignment.stream is None else None
+        for vote, time in itertools.islice(assignment.gap_times.items(), max_count):
             if self._clock.check_deadline(time + delay):
                 self._outbox.count_mark(Mark.SLICE_PULLED)
                 self._clock.schedule_tick()
