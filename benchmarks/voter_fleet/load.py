@@ -24,7 +24,7 @@ from benchmarks.voter_fleet.records import (
     encode_times,
     write_record,
 )
-from benchmarks.voter_fleet.schedule import FIRST_STAGE, compute_stage
+from benchmarks.voter_fleet.schedule import FIRST_STAGE, STOP_NAME, compute_stage
 from benchmarks.voter_fleet.votes import FleetVotes
 from tallynet.phone.failover import Failover, ServerHints
 from tallynet.phone.interface import RefusedError
@@ -54,18 +54,21 @@ class Shard:
         self._states: dict[int, PhoneState] = {}
         self._finished_stages: dict[int, int] = {}  # by voter: its last vote or confirmation
         self._last_visit_rounds: dict[int, int] = {}
+        self._stage_days: dict[int, float] = {}
         self._visits: dict[int, asyncio.Task] = {}  # by voter, while they run
         self._start_times, self._durations_ms = array("d"), array("I")
         self._outcomes, self._peaks = bytearray(), bytearray()
         self._max_start_lag_seconds = 0.0
 
-    async def run_schedule(self) -> ShardRecord:
+    async def run_schedule(self, stop_path: Path) -> ShardRecord:
         async with asyncio.timeout(STARTUP_TIMEOUT_SECONDS):
             await self._wait_for_gateways()
         self._log.start_time, start_cpu_seconds = time.time(), time.process_time()
         async with asyncio.TaskGroup() as tasks:
             reporter = tasks.create_task(self._report_progress())
             for start_time, peak, voter, may_vote in self._iterate_arrivals():
+                if stop_path.exists():  # noqa: ASYNC240
+                    break
                 await asyncio.sleep(max(0.0, start_time - time.time()))
                 lag_seconds = time.time() - start_time
                 self._max_start_lag_seconds = max(self._max_start_lag_seconds, lag_seconds)
@@ -112,6 +115,7 @@ class Shard:
                 yield (now := now + self._random.expovariate(rate / self._count)), 0, voter, False
         clock.observe_stage(FIRST_STAGE, now)
         while clock.stage < compute_stage(schedule.round_count, False) and time.time() < deadline:
+            self._stage_days.setdefault(clock.stage, self._population.day)
             number, rate = 0, schedule.visits_per_second
             if self._is_closing():
                 rate = schedule.peak_visits_per_second
@@ -221,6 +225,7 @@ class Shard:
             end_time=time.time(),
             cpu_seconds=cpu_seconds,
             day_count=population.day,
+            stage_days=self._stage_days,
             counts=dict(log.counts),
             violations=log.violations,
             results=list(log.results.items()),
@@ -240,7 +245,9 @@ def drive_shard(network: Network, votes: FleetVotes, index: int, count: int, out
     shard = Shard(network, votes, index, count)
     gc.freeze()
     with asyncio.Runner(loop_factory=EventLoop) as runner:
-        write_record(output / f"shard-{index}.record", runner.run(shard.run_schedule()))
+        write_record(
+            output / f"shard-{index}.record", runner.run(shard.run_schedule(output / STOP_NAME))
+        )
 
 
 def start_shards(

@@ -63,6 +63,7 @@ class ShardRecord(Struct, kw_only=True):
     end_time: float
     cpu_seconds: float
     day_count: float
+    stage_days: dict[int, float]  # the virtual clock at the start of each stage
     counts: dict[str, int]
     violations: list[str]
     results: list[tuple[CertifiedResult, float]]  # with the time of the first answer that had it

@@ -19,6 +19,7 @@ from tallynet.voter_protocol.statements import Task
 
 SCHEDULE_DIRECTORY = Path(__file__).with_name("schedules")
 FIRST_STAGE = 2
+STOP_NAME = "stop"  # a file of this name in a process's output directory ends its load early
 _CUMULATIVE_SHARES = LANGUAGE_SHARES.cumsum()[:-1].tolist()
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
 
@@ -50,9 +51,14 @@ class Peak(Event):
 
 
 class Fault(Event, kw_only=True):
-    """A killed server starts again after `seconds`; a zone is reconnected."""
+    """A killed server starts again after `seconds`; a zone is reconnected.
 
-    action: Literal["kill_leader", "kill_proposer", "kill_server", "cut_zone", "cut_leader_zone"]
+    For an `external` one, server 0 only announces and records the time.
+    """
+
+    action: Literal[
+        "kill_leader", "kill_proposer", "kill_server", "cut_zone", "cut_leader_zone", "external"
+    ]
     index: int = 0  # of the server or the zone
 
 

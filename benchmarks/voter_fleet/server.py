@@ -24,7 +24,14 @@ from benchmarks.harness.processes import COMMAND_PREFIX
 from benchmarks.harness.workload import ABSTAIN
 from benchmarks.voter_fleet.network import GATEWAY_PORT, PEER_PORT, Network
 from benchmarks.voter_fleet.records import ServedRound, ServerRecord, write_record
-from benchmarks.voter_fleet.schedule import FIRST_STAGE, Fault, Plan, StageClock, compute_stage
+from benchmarks.voter_fleet.schedule import (
+    FIRST_STAGE,
+    STOP_NAME,
+    Fault,
+    Plan,
+    StageClock,
+    compute_stage,
+)
 from benchmarks.voter_fleet.votes import RowHasher
 from tallynet.runtime.directory import load_peer_config
 
@@ -104,6 +111,7 @@ class Supervisor:
         is_late = (
             time.time() > start_time + schedule.timeout_seconds + schedule.visit_timeout_seconds
         )
+        is_late |= (self._output / STOP_NAME).exists()
         return is_late or self._clock.stage >= compute_stage(schedule.round_count, False)
 
     def _start_process(self) -> None:
@@ -200,6 +208,7 @@ class Supervisor:
         is_victim = {
             "kill_leader": (status["cell"], status["cell_leader"]) == (0, index),
             "kill_proposer": status["proposer"] == index,
+            "external": index == 0,
             "kill_server": fault.index == index,
             "cut_zone": fault.index == get_zone(index),
             "cut_leader_zone": get_zone(status["cell_leader"] or 0) == get_zone(index),
@@ -211,7 +220,7 @@ class Supervisor:
         if fault.action.startswith("cut_"):
             with self._cut_zone(f"voter_fleet_{index}_{number}"):
                 self._stopped.wait(fault.seconds)
-        else:
+        elif fault.action.startswith("kill_"):
             self._kill_process()
             if not self._stopped.wait(fault.seconds):
                 self._start_process()

@@ -8,6 +8,7 @@ import numpy as np
 from benchmarks.harness.workload import compute_quorum
 from benchmarks.voter_fleet.checks import Run, list_failures
 from benchmarks.voter_fleet.records import OUTCOMES, decode_times
+from benchmarks.voter_fleet.schedule import compute_stage
 
 TIMELINE_SECONDS = 5
 RECOVERY_SECONDS = 10.0  # a fault's window lasts this long after the fault is undone
@@ -94,6 +95,8 @@ def _describe_round(run: Run, visits: Visits, number: int) -> dict[str, Any]:
     )
     voting_seconds = measure_cpu_seconds(run, times[0], decided_time).sum()
     confirming_seconds = measure_cpu_seconds(run, decided_time, final_time).sum()
+    stages = range(compute_stage(number - 1, False), compute_stage(number, False) + 1)
+    days = [np.mean([s.stage_days.get(stage, s.day_count) for s in run.shards]) for stage in stages]
     is_confirming = (visits.start_times >= decided_time) & (visits.start_times < final_time)
     return {
         "round": number,
@@ -106,6 +109,8 @@ def _describe_round(run: Run, visits: Visits, number: int) -> dict[str, Any]:
         "last_receipt_to_decision_s": decided_time - counted_times[-1],
         "cpu_ms_per_vote": 1e3 * voting_seconds / vote_count,
         "cpu_ms_per_confirming_visit": 1e3 * confirming_seconds / max(1, is_confirming.sum()),
+        "voting_hours": 24 * (days[1] - days[0]),
+        "confirming_hours": 24 * (days[2] - days[1]),
         "decided_at_s": decided_time - run.shards[0].start_time,
         "final_at_s": final_time - run.shards[0].start_time,
         "last_vote_cost_ratio": last_cost / max(first_cost, 0.01),
