@@ -12,4 +12,4 @@ When phones moved to the gateways, the simulator exempted them from three checks
 - **Rejected for the first:** Requiring a blocking set of the gateways for finality. A fleet of mostly always-on peers would then stall whenever its gateways fail.
 - **The forked results have invalid signatures.** Valid ones are evidence, which rightly stops every signer until the operator acts, so no seed could then progress.
 - **A single visit does not compare skipped rounds.** It serves nothing from its disk, and the application asks for the skip with `backlog`. The extra request would be a cold read for every returning phone.
-- **A false alarm:** Seed 407 required a final round of a core of 3 peers, although a phone that this round expired made 6 count for its confirmation. The core now grows to a majority of those.
+- **A false alarm:** Seed 407 required a final round of a core of 3 peers, although a phone that this round expired made 6 count for its confirmation. The core now grows to 60% of those, as it does for the registry. A bare majority was too few (seed 1015), since half of the acceptors are needed on top of it.

@@ -182,7 +182,7 @@ class Phases:
         simulation.nodes[peer].start_process()
 
     def _find_needed_confirmers(self) -> PeerSet:
-        """Return the peers that count for an unconfirmed round, if the core is no majority of them.
+        """Return the peers that count for an unconfirmed round, if the core is no quorum of them.
 
         They include the phones that the round expires.
         """
@@ -190,7 +190,8 @@ class Phases:
         if (final := chain.finals.get(confirmations.last_confirmed_round + 1)) is None:
             return NO_PEERS
         peers = chain.epoch.registry.indices | final.expired_phones & chain.epoch.registry.expired
-        return peers if 2 * len(peers & self._core) <= len(peers) else NO_PEERS
+        quorum = compute_minimum(len(peers), chain.epoch.settings.quorum_percent)
+        return peers if final.expired_phones and len(peers & self._core) < quorum else NO_PEERS
 
     def _find_undecidable_height(self) -> int | None:
         """Return a height that the core has yet to pass, and for which it is no quorum."""
