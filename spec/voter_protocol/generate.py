@@ -26,6 +26,7 @@ from tallynet.voter_protocol.statements import (
     Server,
     ServerList,
     Task,
+    TaskFile,
     Ticket,
     Vote,
 )
@@ -77,6 +78,12 @@ DECIDED = DecidedResult(
 )
 FINAL = FinalResult(**asdict(DECIDED))
 CONFIRMATION = Confirmation(NETWORK, 1, VOTER, DECIDED.decision_hash)
+NEXT_FILE = TaskFile(Task(20, 400, "wörter-2"), hash_text("task file"), 3_000_000)
+TRAILING_FIELDS = {
+    "ready_file_digest": NEXT_FILE.file_digest,
+    "next_task": TaskFile(TASK, NO_DIGEST, 0),
+    "announced_task": NEXT_FILE,
+}
 PARTICIPATION = Participation(NETWORK, 1, 1, VOTER, DECIDED.decision_hash, True, VOTE.vote_id)
 
 
@@ -96,8 +103,14 @@ def list_fields(record, prefix=""):
         elif isinstance(value, tuple):
             for index, item in enumerate(value):
                 yield from list_fields(item, f"{prefix}{name}.{index}.")
-        else:
+        elif value is not None:
             yield prefix + name, value
+
+
+def add_trailing_fields(record):
+    """An unknown field can only follow all of the known ones."""
+    fields = record.__struct_fields__
+    return replace(record, **{name: v for name, v in TRAILING_FIELDS.items() if name in fields})
 
 
 def replace_bytes(record, old, new):
@@ -121,7 +134,12 @@ def generate_records():
         valid = {"type": name, "encoded": encoded, "valid": True, "is_canonical": True}
         valid |= dict(fields)
         yield name, valid
-        appended = {"encoded": encoded + b"new", "is_canonical": False}
+        if (whole := add_trailing_fields(record)) != record:
+            valid = valid | {"encoded": whole.encode_record()} | dict(list_fields(whole))
+            yield f"{name} with its optional fields", valid
+            case = {"type": name, "encoded": valid["encoded"][:-1], "valid": False}
+            yield f"{name} with a truncated optional field", case
+        appended = {"encoded": valid["encoded"] + b"new", "is_canonical": False}
         yield f"{name} with an appended field", valid | appended
         yield f"truncated {name}", {"type": name, "encoded": encoded[:-1], "valid": False}
     task = TASK.encode_record()
@@ -265,7 +283,10 @@ def generate_certificates():
         "surplus invalid signature": (add_signatures(final, invalid), True),
         "surplus unlisted signer": (certify_statement(FINAL, (5, 0, 1, 2, 3)), True),
         "other value of s": (add_signatures(three, negate_signature(fourth)), True),
-        "appended field": (certify_statement(FINAL.encode_record() + b"new"), True),
+        "appended field": (
+            certify_statement(add_trailing_fields(FINAL).encode_record() + b"new"),
+            True,
+        ),
         "one signature too few": (three, False),
         "repeated signer": (certify_statement(FINAL, (0, 1, 3, 3)), False),
         "unlisted signer": (certify_statement(FINAL, (0, 1, 3, 5)), False),

@@ -1,6 +1,7 @@
 """A synchronous client for the HTTP API of one peer."""
 
 import contextlib
+import hashlib
 import http.client
 import io
 import numbers
@@ -21,8 +22,8 @@ from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, Genesis, Removal
 from tallynet.protocol.interface import CancelledRemovals, RoundRecord
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.phone_changes import PhoneBatch
-from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import (
+    MAX_TASK_PART_BYTES,
     Attendance,
     ErrorBody,
     FleetVersions,
@@ -32,7 +33,9 @@ from tallynet.runtime.api.bodies import (
     RecoveryResult,
     RegisteredPhones,
     RoundSettings,
+    TaskUpload,
 )
+from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
 from tallynet.runtime.api.deadline_socket import DeadlineSocket
 from tallynet.runtime.api.proof import (
@@ -203,13 +206,15 @@ class Client:
         vote: ArrayLike,
         timeout: float = 60.0,
         task_digest: str | None = None,
+        ready_task_file: str | None = None,
     ) -> Acknowledgement:
         """Submit one class index per probe (-1 abstains) and wait for the acknowledgement.
 
         `task_digest` names the probes and the classes for which `vote` was computed.
+        `ready_task_file` is the `task_file_digest` of the announced task, if the caller has it.
         """
         path, body = f"/v1/rounds/{round_number}/vote", serialize_vector(convert_vote(vote))
-        query = {"timeout": timeout, "task_digest": task_digest}
+        query = {"timeout": timeout, "task_digest": task_digest, "ready_task_file": ready_task_file}
         try:
             http_status, content = self._send_request("PUT", path, query, body)
         except ApiError as error:
@@ -330,6 +335,26 @@ class Client:
         """Return the cluster version, and which always-on peers speak the next one."""
         decode = msgspec.json.Decoder(FleetVersions).decode
         return self._fetch_result("/v1/versions", decode, timeout=timeout)
+
+    def read_task_file(self, file_digest: str, timeout: float = 60.0) -> bytes:
+        """Return the file of a published task. `timeout` is for the peer's own download."""
+        content, path = bytearray(), f"/v1/tasks/{file_digest}"
+        while part := self._fetch_result(path, bytes, offset=len(content), timeout=timeout):
+            content += part
+        if hashlib.sha256(content).hexdigest() != file_digest.lower():
+            raise InvalidResponseError(f"the file from {self.api_url} has another SHA-256")
+        return bytes(content)
+
+    def upload_task_file(self, content: bytes) -> None:
+        """Give a server the file of a task, or the rest of it. An order then publishes it."""
+        path, offset = f"/v1/tasks/{hashlib.sha256(content).hexdigest()}/part", 0
+        while offset < len(content):
+            query, part = (
+                {"size": len(content), "offset": offset},
+                content[offset : offset + MAX_TASK_PART_BYTES],
+            )
+            answer = self._send_request("PUT", path, query, part)[1]
+            offset = self._parse_response(answer, msgspec.json.Decoder(TaskUpload).decode).offset
 
     def get_members(self) -> MemberList:
         """Return the registered peers, each with the last round that counts its vote."""

@@ -83,7 +83,7 @@ class Phone:
             if body.payload is not None and not body.transfer.offset:
                 base_round = body.transfer.base_round
                 base = self.labels[base_round].vector if base_round else None
-                labels = PayloadCodec(self.task, base).decode_result(body.payload, statement)
+                labels = PayloadCodec(statement.task, base).decode_result(body.payload, statement)
                 self.labels[statement.round_number] = labels
         return Reply(str(status_code), body, statement)
 

@@ -47,7 +47,7 @@ TYPES_BY_ROLES = [
     (ENROLLED, "Decided HistoryPage"),  # the handshake admits only acceptors
     (SERVERS | {"unregistered"}, "Heartbeat"),  # of node 0
     (REGISTERED, "ChangeRequest FreshnessRequest AttendanceRequest TunneledMessage"),
-    (REGISTERED, "VoteIdsRequest VersionsRequest"),
+    (REGISTERED, "VoteIdsRequest VersionsRequest TaskFileRequest"),
     (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
     (
         SERVERS,
@@ -56,7 +56,7 @@ TYPES_BY_ROLES = [
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest IncrementRequest"
         " StoreBlob BlobReceipt BlobRequest BlobReply RunningPhones IdlePhones"
-        " ConfirmationRequest ConfirmationReply VoteIdsReply",
+        " ConfirmationRequest ConfirmationReply VoteIdsReply TaskFilePart TaskFileOffer",
     ),
     (
         SERVERS,

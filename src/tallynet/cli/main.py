@@ -24,6 +24,7 @@ SUBCOMMANDS = {
     "settings": "tallynet.cli.settings:settings",
     "simulate": "tallynet.cli.simulate:run_simulations",
     "simulate-fleet": "tallynet.cli.simulate_fleet:simulate_fleet_command",
+    "task": "tallynet.cli.task:task",
     "visit": "tallynet.cli.visit:visit_gateways",
 }
 TRAINING_SUBCOMMANDS = ("demo", "learn")  # their linear algebra can use every core

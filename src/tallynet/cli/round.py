@@ -42,17 +42,23 @@ def round_group() -> None:
 @click.option(
     "--task-digest", help="The task for which the vote was computed. Another network refuses it."
 )
+@click.option(
+    "--ready-task-file", help="The SHA-256 of the announced task's file, once you can vote on it."
+)
 def submit_vote(
     peer_directory: Path,
     round_number: int,
     timeout: float,
     vote_path: Path,
     task_digest: str | None,
+    ready_task_file: str | None,
 ) -> None:
     """Submit one class index per probe, and print the acknowledgement as JSON."""
     client, vote = Client.from_peer_directory(peer_directory), load_vote(vote_path)
     try:
-        acknowledgement = client.submit_vote(round_number, vote, timeout, task_digest)
+        acknowledgement = client.submit_vote(
+            round_number, vote, timeout, task_digest, ready_task_file
+        )
     except VotePendingError as error:
         raise VotePendingError(append_fault(str(error), client.get_status())) from error
     click.echo(encode_document(acknowledgement), nl=False)

@@ -116,8 +116,12 @@ def report_order(order: RecordedOrder) -> None:
 
 
 def describe_order(order: RecordedOrder) -> str:
+    condition = (
+        "enough voters have the task" if order.find_task_file() else "the open round is final"
+    )
     states = {
-        "pending": "is recorded, and applies once the open round is final",
+        "pending": f"is recorded, and applies once {condition}"
+        + (order.reason and f"; {order.reason}"),
         "applied": f"applies from round {order.first_round} on",
         "refused": f"is refused: {order.reason}",
     }

@@ -182,6 +182,7 @@ class AttemptSequence:
         self._folds.handle_new_height()
         self._heartbeats.handle_new_height()
         self._leases.handle_new_height()
+        self._services.bases.handle_new_height()
         self._repair.handle_decisions()
         self.attempt = attempt = self._start_attempt(delivery_seconds)
         if (

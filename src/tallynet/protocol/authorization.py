@@ -26,6 +26,7 @@ from tallynet.protocol.messages import (
     relay,
     reports,
     tallying,
+    task_files,
 )
 from tallynet.protocol.messages.base import Message, TallyMessage
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
@@ -324,6 +325,9 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     blobs.BlobReceipt: Sender.is_server,
     blobs.BlobRequest: Sender.is_keeper_or_reader,
     blobs.BlobReply: Sender.is_server,
+    task_files.TaskFileRequest: Sender.is_registered,
+    task_files.TaskFilePart: Sender.is_server,
+    task_files.TaskFileOffer: Sender.is_server,
     tallying.ClosedSetRequest: Sender.is_server_or_voter_of_named_cell,
     tallying.ClosedSetReply: Sender.is_server_or_voter_of_named_cell,
     tallying.VoteIdsRequest: Sender.is_registered,

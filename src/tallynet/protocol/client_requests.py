@@ -58,6 +58,7 @@ from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.protocol.services.task_files.service import TaskFiles
 from tallynet.tally.accuracy import FleetAccuracy, decode_accuracy
 from tallynet.tally.labels import Labels
 from tallynet.tally.paged_tally import PagedTally
@@ -81,6 +82,7 @@ class ClientRequests:
     _membership: MembershipAgent
     _repair: Repair
     _heartbeats: Heartbeats
+    _task_files: TaskFiles
     _finality: Finality
     _listed_vote: ListedVote
     _get_attempt: Callable[[], Attempt | None]
@@ -271,6 +273,17 @@ class ClientRequests:
             return str(error)
         return ""
 
+    def upload_task_part(
+        self, file_digest: bytes, size: int, offset: int, data: bytes, now: float
+    ) -> None:
+        self._clock.advance_time(now)
+        self._task_files.add_uploaded_part(file_digest, size, offset, data)
+
+    def report_task_readiness(self, file_digest: bytes, now: float) -> None:
+        """The application has that file of the announced task, and can vote on it."""
+        self._clock.advance_time(now)
+        self._task_files.readiness.add_voter(self._identity.index, file_digest)
+
     def submit_key_orders(self, orders: Iterable[KeyOrder], now: float) -> None:
         self._clock.advance_time(now)
         self._membership.submit_key_orders(orders)
@@ -298,7 +311,11 @@ class ClientRequests:
         return min(filter(None, rounds), default=None)
 
     def _find_missing_round(self) -> int | None:
-        rounds = (self.find_unrepaired_round(), self._repair.silent_servers.find_missing_round())
+        rounds = (
+            self.find_unrepaired_round(),
+            self._repair.silent_servers.find_missing_round(),
+            self._task_files.find_missing_round(),
+        )
         return min(filter(None, rounds), default=None)
 
     def _diagnose_round(self) -> tuple[Cause, Progress]:

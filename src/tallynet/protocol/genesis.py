@@ -2,10 +2,10 @@
 
 from collections.abc import Sequence
 from functools import cached_property
-from typing import Self
+from typing import Annotated, Self
 
 import msgspec
-from msgspec import UNSET, Raw, Struct, UnsetType
+from msgspec import UNSET, Meta, Raw, Struct, UnsetType
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import MAX_PEER_INDEX, PeerIndex
@@ -15,10 +15,11 @@ from tallynet.protocol.members import PackedMembers
 from tallynet.protocol.versions import FIRST_CLUSTER_VERSION
 from tallynet.tally.accuracy import ACCURACY_PROBE_COUNT, MINIMUM_ACCURACY_CLASS_COUNT
 from tallynet.validation import check_field_ranges
-from tallynet.voter_protocol.statements import Task
+from tallynet.voter_protocol.statements import NO_DIGEST, Task, TaskFile
 
 MINIMUM_QUORUM_PERCENT = 60
 MAXIMUM_PROBE_COUNT = 1_000_000
+MAXIMUM_TASK_FILE_BYTES = 2**31 - 1
 
 
 class Settings(Struct, frozen=True, kw_only=True):
@@ -63,6 +64,11 @@ class Settings(Struct, frozen=True, kw_only=True):
     # confirmation, until it visits again. With 0, none does. See journal/decisions/expiry.md.
     expire_after_rounds: int = 10
     cluster_version: int = FIRST_CLUSTER_VERSION  # see versions.py
+    # The SHA-256 and the size of the file that `task publish` has distributed for the task.
+    task_file_digest: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)] | UnsetType = (
+        UNSET
+    )
+    task_file_size: Annotated[int, Meta(ge=1, le=MAXIMUM_TASK_FILE_BYTES)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         limits = {
@@ -96,6 +102,11 @@ class Settings(Struct, frozen=True, kw_only=True):
     @property
     def task(self) -> Task:
         return Task(self.probe_count, self.class_count, self.task_digest)
+
+    @property
+    def task_file(self) -> TaskFile:
+        file_digest = bytes.fromhex(self.task_file_digest) if self.task_file_digest else NO_DIGEST
+        return TaskFile(self.task, file_digest, self.task_file_size or 0)
 
 
 class Removal(Struct, frozen=True, array_like=True, omit_defaults=True):

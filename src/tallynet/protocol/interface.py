@@ -36,6 +36,9 @@ class Table(enum.IntEnum):
     CERTIFICATE = 30  # by round: the signatures of its final result, for phones
     EVIDENCE = 31  # index 0: the result certificates that phones have shown, and the chain lacks
     ACTIVITY = 32  # by round: the phones that have joined, voted or confirmed in it
+    # By 1 + the index of a part, named by the file's digest. Index 0 lists the files, and the
+    # voters that are ready for the announced task.
+    TASK_FILE = 40
     PHONES = 50  # by `index // PHONES_PER_ROW`: the entries of enrolled phones
     ARCHIVED_ROUND = 51  # by round: the hash of its `Final`, and its heights with `VOTE_IDS`
 

@@ -77,6 +77,7 @@ from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.protocol.services.task_files.service import TaskFiles
 from tallynet.protocol.services.voter_leases import VoterLeases
 from tallynet.tally.labels import Labels
 from tallynet.voter_protocol.keys import SigningKey
@@ -199,6 +200,16 @@ class Peer:
             self._blobs,
             self._heartbeats.find_unreachable_peers,
         )
+        self.task_files = TaskFiles(
+            environment,
+            detector,
+            disk,
+            random,
+            history,
+            gate,
+            self._heartbeats.list_parents,
+            lambda: self._blobs.window_bytes,
+        )
         self._forwarder = FreshnessForwarder(environment, detector, random, history)
         self._contacts = ContactSearch(environment, detector, history, contacts)
         self.gateway = (
@@ -216,6 +227,7 @@ class Peer:
                 self._labels,
                 self._height_states,
                 self._membership,
+                self.task_files,
                 gateway_key,
                 lambda: self.is_ready,
                 lambda: self.lacks_quorum,
@@ -243,6 +255,7 @@ class Peer:
             listed_vote,
             InventoryReporter(disk, random, history),
             self.versions,
+            self.task_files.readiness,
             self._meter.get_measured_uplink,
             self._get_history_source,
         )
@@ -271,7 +284,7 @@ class Peer:
             self._membership,
             self._meter,
             self._height_states.handle_message,
-            gateway_handlers | self._blobs.handlers | vote_id_handlers,
+            gateway_handlers | self._blobs.handlers | self.task_files.handlers | vote_id_handlers,
             self.gateway.polls if self.gateway else None,
         )
         self._dispatcher = self._inbox.dispatcher
@@ -290,6 +303,7 @@ class Peer:
             self._membership,
             self._repair,
             self._heartbeats,
+            self.task_files,
             self._finality,
             listed_vote,
             lambda: self._attempt,
@@ -383,6 +397,7 @@ class Peer:
         self._election.check_timeouts()
         self._membership.check_timeouts()
         self._sequence.id_eraser.erase_next_ids()
+        self.task_files.check_timeouts(self.is_ready)
         if self.gateway is not None:
             self.gateway.check_timeouts()
         self._sequence.ensure_attempt()

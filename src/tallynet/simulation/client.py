@@ -1,5 +1,6 @@
 """The application on one device. It uses its peer as the HTTP API does, by polling."""
 
+import hashlib
 import math
 from collections.abc import Callable
 from functools import partial
@@ -10,6 +11,7 @@ from numpy.typing import ArrayLike
 
 from tallynet.protocol.driver import TIMER_RESOLUTION_SECONDS
 from tallynet.protocol.interface import VoteState
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.signatures import sign_change
 from tallynet.protocol.roles.voter.voter import Vote
@@ -18,6 +20,8 @@ from tallynet.simulation.chain import Chain
 from tallynet.simulation.node import Node, Process
 from tallynet.simulation.promises import PromiseChecker
 from tallynet.simulation.scenario import OPERATOR_PRIVATE_KEY
+from tallynet.simulation.violation import ViolationError
+from tallynet.voter_protocol.statements import Task
 
 LABELS = "labels"  # an answer; the others are the values of `VoteState`
 # The HTTP API repeats a request at these intervals: until its round is final, and from then on.
@@ -41,7 +45,7 @@ class Client:
         self.answer_times: dict[tuple[int, str], float] = {}  # the first, by round and answer
         self._chain = chain
         self._promises = promises
-        self._settings = node.environment.scenario.genesis.settings
+        self._tasks: dict[tuple[int, bytes], Task] = {}  # by round and digest of a generated vote
         self._scheduler = node.environment.scheduler
         self._random = node.environment.random
         self.votes: dict[int, tuple[Vote, int]] = {}  # by round; with the node's disk_loss_count
@@ -58,10 +62,12 @@ class Client:
     def submit_vote(self, round_number: int, timeout: float = math.inf) -> None:
         """Submit this device's vector. After a lost disk, that may be a different one."""
         vote, loss_count = self.votes.get(round_number, (None, 0))
-        if vote is None or (
-            loss_count != self.node.disk_loss_count and self._random.random() < 0.5
+        if (
+            vote is None
+            or self._has_other_task(vote, round_number, self._chain.keyring)
+            or (loss_count != self.node.disk_loss_count and self._random.random() < 0.5)
         ):
-            vote = self._generate_vote()
+            vote = self._generate_vote(round_number)
         self.votes[round_number] = (vote, self.node.disk_loss_count)
         self._add_request(partial(self._poll_vote, vote), round_number, timeout)
 
@@ -69,7 +75,9 @@ class Client:
         self.votes[round_number] = (build_vote(values), self.node.disk_loss_count)
 
     def submit_other_vote(self, round_number: int, timeout: float) -> None:
-        self._add_request(partial(self._poll_vote, self._generate_vote()), round_number, timeout)
+        self._add_request(
+            partial(self._poll_vote, self._generate_vote(round_number)), round_number, timeout
+        )
 
     def read_round(self, round_number: int, timeout: float = math.inf) -> None:
         """Read the record and, once the round is final, the labels."""
@@ -90,15 +98,31 @@ class Client:
         polls = [(getattr(poll, "func", poll), number) for poll, number, _ in self._requests]
         return ", ".join(f"{poll.__name__} of round {number}" for poll, number in polls)
 
-    def _generate_vote(self) -> Vote:
+    def _generate_vote(self, round_number: int) -> Vote:
         """Where a peer agrees with the others, it abstains on its own fifth of the probes."""
-        random, class_count = self._random, self._settings.class_count
+        task = self._chain.keyring.get_settings(round_number).task
+        random, class_count = self._random, task.class_count
         probability = self.node.environment.scenario.agreement_probability
-        values = random.choices(range(-1, class_count), k=self._settings.probe_count)
+        values = random.choices(range(-1, class_count), k=task.probe_count)
         for probe in range(len(values)) if probability else ():
             if random.random() < probability:
                 values[probe] = probe % 37 % class_count if probe % 5 != self.node.index % 5 else -1
-        return build_vote(values)
+        self._tasks[round_number, (vote := build_vote(values)).digest] = task
+        return vote
+
+    def _has_other_task(self, vote: Vote, round_number: int, keyring: Keyring) -> bool:
+        task = keyring.get_settings(round_number).task
+        return self._tasks.get((round_number, vote.digest), task) != task
+
+    def _report_readiness(self, process: Process) -> None:
+        """The application is ready once it has read the announced file from its peer."""
+        if process.phone or (file := process.peer.keyring.settings.announced_task) is None:
+            return
+        content = process.peer.task_files.store.read_part(file.file_digest, 0, file.file_size)
+        if content is not None:
+            if hashlib.sha256(content).digest() != file.file_digest:
+                raise ViolationError("task", f"peer {process.index} serves a wrong file")
+            process.call_peer(process.peer.requests.report_task_readiness, file.file_digest)
 
     def _add_request(
         self, poll: Callable[[Process, int], bool], round_number: int, timeout: float
@@ -137,6 +161,9 @@ class Client:
         self.node.run_job(machine.HTTP_REQUEST_SECONDS, receive_answer)
 
     def _poll_vote(self, vote: Vote, process: Process, round_number: int) -> bool:
+        if not process.phone and self._has_other_task(vote, round_number, process.peer.keyring):
+            return process.peer.is_ready and round_number <= process.peer.last_decided_round + 1
+        self._report_readiness(process)
         result = process.call_peer(process.peer.requests.submit_vote, round_number, vote)
         self._promises.check_vote_result(process, round_number, vote, result)
         if result.state in (VoteState.PENDING, VoteState.CATCHING_UP, VoteState.ROUND_NOT_OPEN):
@@ -172,7 +199,12 @@ class Client:
         peer, now = process.peer, process.clock.read_time()
         if not peer.is_ready or round_number > peer.last_final_round:
             return False
-        reader = process.index
+        reader, probe_count = (
+            process.index,
+            self._chain.keyring.get_settings(round_number).probe_count,
+        )
+        if not (probes := range(probes.start, min(probes.stop, probe_count))):
+            return True
         if process.phone is not None:  # its gateway reads for it
             gateways = filter(
                 None, map(process.find_reachable_process, process.phone.list_gateways())

@@ -232,8 +232,8 @@ class Phases:
             client.cancel_requests()
             for round_number in rounds:
                 client.read_round(round_number)
-        probes = range(self._scenario.genesis.settings.probe_count)
         for round_number in self._retention.list_recoverable_rounds():
+            probes = range(simulation.chain.keyring.get_settings(round_number).probe_count)
             self._random.choice(clients).read_tally(round_number, probes)
         simulation.wait_for_answers(READ_TIMEOUT_SECONDS)
         wait_for_shares(simulation, REPAIR_TIMEOUT_SECONDS)

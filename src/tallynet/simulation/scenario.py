@@ -146,6 +146,7 @@ class Scenario:
     is_handover: bool = False  # servers are replaced during faults that `Handover` draws
     is_churn: bool = False  # rounds span the decisions and faults that `Churn` draws
     settings_order_count: int = 0  # see `SettingsOperator`
+    has_task_orders: bool = False  # whether most of those are for tasks
 
     @property
     def is_fault_free(self) -> bool:
@@ -187,7 +188,9 @@ def generate_scenario(seed: int) -> Scenario:
     scenario, random = _generate_scenario_without_handover(seed), Random(f"settings {seed}")
     # The other scenarios promise progress only under the settings that they have chosen.
     if random.random() < 0.2 and not (scenario.is_maintenance or scenario.is_fault_free):
-        return replace(scenario, settings_order_count=random.randint(1, 6))
+        scenario = replace(scenario, settings_order_count=random.randint(1, 6))
+        has_phones = any(member.is_intermittent for member in scenario.genesis.members)
+        return replace(scenario, has_task_orders=random.random() < 0.5 and not has_phones)
     return scenario
 
 

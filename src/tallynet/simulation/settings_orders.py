@@ -1,8 +1,9 @@
-"""An operator who changes the settings at random times, through any ready peer."""
+"""An operator who changes the settings and the task at random times, through any ready peer."""
 
+import hashlib
 from random import Random
 
-from tallynet.protocol.records.settings_history import build_settings_order
+from tallynet.protocol.records.settings_history import SettingChanges, build_settings_order
 from tallynet.protocol.versions import NEWEST_VERSION
 from tallynet.simulation.node import Process
 from tallynet.simulation.simulation import Simulation
@@ -20,6 +21,24 @@ _VALUES: dict[str, list[float]] = {
     "cohort_minimum_percent": [0, 30, 60],
     "cluster_version": [NEWEST_VERSION + 1],
 }
+
+
+def upload_task(
+    process: Process, content: bytes, probe_count: int, class_count: int
+) -> SettingChanges:
+    """Give a server the file of a task, and return the changes that order it."""
+    digest = hashlib.sha256(content)
+    arguments = (digest.digest(), len(content), 0, content)
+    process.add_event("upload", process.peer.requests.upload_task_part, *arguments)
+    return {
+        "probe_count": probe_count,
+        "class_count": class_count,
+        "averaged_probe_count": 0,
+        "has_accuracy_probes": False,
+        "task_digest": digest.hexdigest()[:8],
+        "task_file_digest": digest.hexdigest(),
+        "task_file_size": len(content),
+    }
 
 
 class SettingsOperator:
@@ -50,8 +69,13 @@ class SettingsOperator:
             return
         names = random.sample(sorted(_VALUES), random.randint(1, 3))
         self._sequence += _SEQUENCE_STEP
-        changes = {name: random.choice(_VALUES[name]) for name in names}
-        order = simulation.sign_change(build_settings_order(changes, self._sequence))
+        changes: SettingChanges = {name: random.choice(_VALUES[name]) for name in names}
         process = random.choice(processes)
+        is_server = simulation.chain.epoch.is_server(process.index)
+        if simulation.scenario.has_task_orders and is_server and random.random() < 0.7:
+            content = random.randbytes(random.choice([1, 3_000, 70_000]))
+            sizes = random.choice([1, 3, 12, 300]), random.choice([2, 5, 32_000])
+            changes = upload_task(process, content, *sizes)
+        order = simulation.sign_change(build_settings_order(changes, self._sequence))
         simulation.hooks.add_note(f"peer {process.index} gets order {order.sequence}: {changes}")
         process.add_event("order", process.peer.requests.submit_key_orders, [order])

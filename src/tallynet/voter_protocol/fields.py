@@ -142,6 +142,18 @@ class Nested(Generic[_Record]):
         return self._record_type.decode_record(BLOB.read_value(reader))
 
 
+class Trailing(NamedTuple):
+    """A field before which the record may end. It is then None, as are all later ones."""
+
+    field: Field
+
+    def encode_value(self, value: Any) -> bytes:
+        return b"" if value is None else self.field.encode_value(value)
+
+    def read_value(self, reader: Reader) -> Any:
+        return self.field.read_value(reader) if reader.remaining_size else None
+
+
 class Repeated(NamedTuple):
     item: Field
     max_count: int

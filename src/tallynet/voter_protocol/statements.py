@@ -17,6 +17,7 @@ from tallynet.voter_protocol.fields import (
     Nested,
     Record,
     Repeated,
+    Trailing,
 )
 
 CONTEXT_BYTES = 8
@@ -42,6 +43,16 @@ class Task(Record, frozen=True):
     probe_count: int
     class_count: int
     task_digest: str
+
+
+class TaskFile(Record, frozen=True):
+    """A task, and the file that the operator has published for it."""
+
+    FIELDS = (Nested(Task), DIGEST, INDEX)
+
+    task: Task
+    file_digest: bytes
+    file_size: int  # 0, with `NO_DIGEST`, for the network's first task, which applications ship
 
 
 class Server(Record, frozen=True):
@@ -130,12 +141,13 @@ class Ticket(Statement, frozen=True):
 
 class Vote(Statement, frozen=True):
     CONTEXT = b"TLY1VOTE"
-    FIELDS = (DIGEST, POSITIVE, INDEX, DIGEST, Nested(Task))
+    FIELDS = (DIGEST, POSITIVE, INDEX, DIGEST, Nested(Task), Trailing(DIGEST))
 
     round_number: int
     voter: int
     vote_digest: bytes
     task: Task
+    ready_file_digest: bytes | None = None  # the phone has that file of the announced task
 
     @property
     def vote_id(self) -> bytes:
@@ -144,11 +156,12 @@ class Vote(Statement, frozen=True):
 
 class Confirmation(Statement, frozen=True):
     CONTEXT = b"TLY1CONF"
-    FIELDS = (DIGEST, POSITIVE, INDEX, DIGEST)
+    FIELDS = (DIGEST, POSITIVE, INDEX, DIGEST, Trailing(DIGEST))
 
     round_number: int
     voter: int
     decision_hash: bytes
+    ready_file_digest: bytes | None = None  # as in `Vote`
 
 
 class Presence(Statement, frozen=True):
@@ -229,6 +242,8 @@ class Result(ServerStatement, frozen=True):
         INDEX,
         INDEX,
         Nested(Task),
+        Trailing(Nested(TaskFile)),
+        Trailing(Nested(TaskFile)),
     )
 
     attempt: int
@@ -239,6 +254,8 @@ class Result(ServerStatement, frozen=True):
     participant_count: int
     registered_count: int
     task: Task
+    next_task: TaskFile | None = None  # of the next round; None until a task has been published
+    announced_task: TaskFile | None = None  # a later round switches to it
 
     @property
     def has_exponents(self) -> bool:

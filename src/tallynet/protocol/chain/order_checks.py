@@ -43,22 +43,33 @@ def check_submitted_orders(history: History, orders: Iterable[KeyOrder]) -> None
 
 
 def judge_orders(
-    keyring: Keyring, registry: Registry, decision: Decision, outdated_peers: PeerSet
+    keyring: Keyring,
+    registry: Registry,
+    decision: Decision,
+    outdated_peers: PeerSet,
+    task_delay: str = "",
 ) -> Verdicts:
     """Return the verdicts for the `Final` `decision`. The other arguments are of its height.
 
-    `outdated_peers` run, and do not speak the next cluster version.
+    `outdated_peers` run, and do not speak the next cluster version. A `task_delay` is why the
+    announced task stays pending.
     """
     settings, applied, refused = keyring.settings.newest_settings, [], {}
+    task_sequences, deferred = [order.sequence for order, _ in keyring.settings.task_orders], {}
     for order in keyring.settings.pending_orders:
+        if task_delay and order.sequence in task_sequences[-1:]:
+            deferred[order.sequence] = task_delay
+            continue
         try:
+            if order.sequence in task_sequences[:-1]:
+                raise OrderRefusedError(f"order {task_sequences[-1]} has replaced its task")
             if outdated_peers and (version := order.changes.get("cluster_version")):
                 raise OrderRefusedError(describe_outdated_peers(outdated_peers, version))
             settings = _apply_order(settings, order.changes, keyring, registry, decision)
             applied.append(order.sequence)
         except OrderRefusedError as error:
             refused[order.sequence] = str(error)
-    return Verdicts(tuple(applied), refused)
+    return Verdicts(tuple(applied), refused, deferred)
 
 
 def describe_outdated_peers(peers: Iterable[int], version: object) -> str:

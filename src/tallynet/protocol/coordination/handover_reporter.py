@@ -19,6 +19,7 @@ class HandoverReporter:
         self._repair = services.repair
         self._inventory = services.inventory
         self._versions = services.versions
+        self._task_readiness = services.task_readiness
         self._get_history_source = services.get_history_source
         self._load_layout = services.history.load_released_layout
 
@@ -28,6 +29,7 @@ class HandoverReporter:
             window=self._inventory.build_window(inventory_start),
             has_confirmations=self._finality.has_majority,
             has_present_parent=any(peer not in self._epoch.layout.absent for peer in parents),
+            task=self._task_readiness.build_evidence(),
             history_source=self._get_history_source(),
             degraded=PeerSet.from_indices([self._index] if self._repair.is_renewal_due else []),
             versions=self._versions.build_evidence(),

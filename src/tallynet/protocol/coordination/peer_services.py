@@ -20,6 +20,7 @@ from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.tallying.fold_driver import FoldDriver
+from tallynet.protocol.services.task_files.readiness import TaskReadiness
 from tallynet.protocol.services.voter_leases import VoterLeases
 
 
@@ -43,5 +44,6 @@ class PeerServices:
     listed_vote: ListedVote
     inventory: InventoryReporter
     versions: PeerVersions
+    task_readiness: TaskReadiness
     get_measured_uplink: Callable[[], int]
     get_history_source: Callable[[], int | None]

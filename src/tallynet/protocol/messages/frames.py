@@ -17,6 +17,7 @@ from tallynet.protocol.messages import (
     relay,
     reports,
     tallying,
+    task_files,
 )
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.links import Ping
@@ -39,6 +40,7 @@ _MODULES = (
     relay,
     reports,
     tallying,
+    task_files,
 )
 MESSAGE_TYPES = tuple(
     value

@@ -46,6 +46,18 @@ class VersionEvidence(Struct, frozen=True, array_like=True):
 NO_VERSIONS = VersionEvidence()
 
 
+class TaskEvidence(Struct, frozen=True, array_like=True):
+    """Of the announced task. Phones have no position in a subtree, so neither set is converted."""
+
+    voters: PeerSet  # they have told a responder that they are ready for it
+    holders: PeerSet  # responders that have its file
+
+    def __or__(self, other: "TaskEvidence | None") -> "TaskEvidence":
+        if other is None:
+            return self
+        return TaskEvidence(self.voters | other.voters, self.holders | other.holders)
+
+
 class HandoverEvidence(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A responder that is not in a set of peers that lack data has confirmed that it has them.
 
@@ -70,6 +82,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True, omit_defaults=True)
     lacking_reference: PeerSet = NO_PEERS  # they have not found the labels that votes are coded on
     degraded: PeerSet = NO_PEERS  # they ask for a renewal; see unsummed_votes.py
     versions: VersionEvidence | None = None  # None if it is empty, so that it takes no bytes
+    task: TaskEvidence | None = None  # None unless a task is announced
 
     @property
     def inventory(self) -> Inventory:
@@ -92,6 +105,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True, omit_defaults=True)
             self.lacking_reference | other.lacking_reference,
             self.degraded | other.degraded,
             (self.versions or NO_VERSIONS) | other.versions if other.versions else self.versions,
+            other.task if self.task is None else self.task | other.task,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:

@@ -19,8 +19,9 @@ from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.voter_protocol.statements import TaskFile
 
-SettingChanges = dict[str, int | float | str]  # the new values, by field of `Settings`
+SettingChanges = dict[str, bool | int | float | str]  # the new values, by field of `Settings`
 
 # The other fields determine the layouts and task graphs, and so where the stored votes are.
 CHANGEABLE_SETTINGS = (
@@ -35,6 +36,18 @@ CHANGEABLE_SETTINGS = (
     "cluster_version",
 )
 
+# An order for a task has exactly these.
+TASK_SETTINGS = (
+    "probe_count",
+    "class_count",
+    "averaged_probe_count",
+    "has_accuracy_probes",
+    "task_digest",
+    "task_file_digest",
+    "task_file_size",
+)
+MAX_TASK_DIGEST_LENGTH = 256  # each vote of a phone names it
+
 
 class OrderRefusedError(RemoteProtocolError):
     """A `configure` order cannot take effect, so no correct peer applies it."""
@@ -45,6 +58,7 @@ class Verdicts(Struct, frozen=True, array_like=True):
 
     applied: tuple[int, ...] = ()  # sequences
     refused: dict[int, str] = {}  # the causes, for display, by sequence
+    deferred: dict[int, str] = {}  # the same for a task that stays pending
 
     @classmethod
     def from_decision(cls, decision: Decision) -> Self:
@@ -56,7 +70,9 @@ class Verdicts(Struct, frozen=True, array_like=True):
             raise RemoteProtocolError(f"the decision's verdicts are invalid: {error}") from error
 
     def encode_verdicts(self) -> bytes:
-        return msgspec.msgpack.encode(self) if self.applied or self.refused else b""
+        return (
+            msgspec.msgpack.encode(self) if self.applied or self.refused or self.deferred else b""
+        )
 
 
 class RecordedOrder(Struct, frozen=True):
@@ -64,7 +80,18 @@ class RecordedOrder(Struct, frozen=True):
     changes: SettingChanges
     state: Literal["pending", "applied", "refused"] = "pending"
     first_round: int | None = None  # that runs under it, if it is applied
-    reason: str = ""  # of a refusal
+    reason: str = ""  # of a refusal, or why the last `Final` has left it pending
+    recorded_round: int = 0
+    judged_round: int | None = None  # whose `Final` has applied or refused it
+
+    def find_task_file(self) -> TaskFile | None:
+        """Return None unless it is a valid order for a task."""
+        if "task_digest" not in self.changes:
+            return None
+        try:
+            return apply_changes(Settings(), self.changes).task_file
+        except OrderRefusedError:
+            return None
 
 
 def build_settings_order(changes: Mapping[str, object], sequence: int = 0) -> KeyOrder:
@@ -83,7 +110,9 @@ def decode_changes(order: KeyOrder) -> SettingChanges:
 def apply_changes(settings: Settings, changes: SettingChanges) -> Settings:
     if not changes:
         raise OrderRefusedError("the order has no map of settings and their values")
-    for name in sorted(changes.keys() - CHANGEABLE_SETTINGS):
+    if "task_digest" in changes:
+        _check_task_changes(changes)
+    for name in () if "task_digest" in changes else sorted(changes.keys() - CHANGEABLE_SETTINGS):
         raise OrderRefusedError(f"{name!r} is no setting that an order can change")
     next_version = settings.cluster_version + 1
     if (version := changes.get("cluster_version", next_version)) != next_version:
@@ -92,6 +121,17 @@ def apply_changes(settings: Settings, changes: SettingChanges) -> Settings:
         return msgspec.convert(msgspec.to_builtins(settings) | changes, Settings)
     except msgspec.ValidationError as error:
         raise OrderRefusedError(str(error)) from error
+
+
+def _check_task_changes(changes: SettingChanges) -> None:
+    if changes.keys() != set(TASK_SETTINGS):
+        raise OrderRefusedError(f"an order for a task must have exactly {', '.join(TASK_SETTINGS)}")
+    digest = str(changes["task_digest"])
+    if not (digest.isprintable() and 0 < len(digest) <= MAX_TASK_DIGEST_LENGTH):
+        raise OrderRefusedError(
+            f"task_digest is {digest[:40]!r}; expected 1 to {MAX_TASK_DIGEST_LENGTH} printable "
+            "characters"
+        )
 
 
 class _Period(NamedTuple):
@@ -117,6 +157,42 @@ class SettingsHistory:
     def has_pending_upgrade(self) -> bool:
         return any("cluster_version" in order.changes for order in self.pending_orders)
 
+    @cached_property
+    def task_orders(self) -> tuple[tuple[RecordedOrder, TaskFile], ...]:
+        """The valid ones, the oldest first."""
+        return tuple((order, file) for order in self.orders if (file := order.find_task_file()))
+
+    @cached_property
+    def announced_task(self) -> TaskFile | None:
+        """That of the newest order for a task, while it is pending."""
+        pending = (file for order, file in self.task_orders[-1:] if order.state == "pending")
+        return next(pending, None)
+
+    @cached_property
+    def first_rounds_by_file(self) -> dict[TaskFile, int]:
+        """For each published task that a round has had."""
+        files = ((period.settings.task_file, period.first_round) for period in self.periods)
+        return {file: first_round for file, first_round in files if file.file_size}
+
+    def list_task_files(self, includes_past: bool) -> list[TaskFile]:
+        """Return those of the announced task and of the newest round, and perhaps earlier ones."""
+        files = list(self.first_rounds_by_file)
+        return [*filter(None, [self.announced_task]), *(files if includes_past else files[:1])]
+
+    def find_task_files(self, round_number: int) -> tuple[TaskFile | None, TaskFile | None]:
+        """Return `Result.next_task` and `Result.announced_task` of a decided round."""
+        earlier = [item for item in self.task_orders if item[0].recorded_round <= round_number]
+        if not earlier:
+            return None, None
+        order, file = earlier[-1]
+        is_pending = order.judged_round is None or order.judged_round > round_number
+        return self.get_settings(round_number + 1).task_file, file if is_pending else None
+
+    def has_changed_task(self, round_number: int) -> bool:
+        """Return whether that round or an earlier one has another task than the genesis."""
+        tasks = {p.settings.task for p in self.periods if p.first_round <= round_number}
+        return len(tasks) > 1
+
     @property
     def newest_settings(self) -> Settings:
         return self.periods[0].settings
@@ -141,7 +217,7 @@ class SettingsHistory:
 
     def apply_decision(self, decision: Decision) -> "SettingsHistory":
         """The caller has verified the signatures. Invalid verdicts raise `RemoteProtocolError`."""
-        recorded = tuple(_record_orders(decision.key_orders))
+        recorded = tuple(_record_orders(decision.key_orders, decision.round_number))
         if not (recorded or decision.order_verdicts):
             return self
         verdicts, first_round = Verdicts.from_decision(decision), decision.round_number + 1
@@ -149,11 +225,15 @@ class SettingsHistory:
         for order in self.orders:
             if order.sequence in verdicts.applied:
                 settings = apply_changes(settings, order.changes)
-                orders.append(replace(order, state="applied", first_round=first_round))
+                order = replace(order, state="applied", first_round=first_round, reason="")
+                orders.append(replace(order, judged_round=decision.round_number))
             elif (reason := verdicts.refused.get(order.sequence)) is not None:
-                orders.append(replace(order, state="refused", reason=reason))
+                order = replace(order, state="refused", reason=reason)
+                orders.append(replace(order, judged_round=decision.round_number))
             else:
-                orders.append(order)
+                orders.append(
+                    replace(order, reason=verdicts.deferred.get(order.sequence, order.reason))
+                )
         if verdicts.applied:
             first_retained_round = self.compute_first_retained_round(decision.round_number - 1)
             periods = (_Period(first_round, settings, first_retained_round), *periods)
@@ -166,5 +246,9 @@ class SettingsHistory:
         return period
 
 
-def _record_orders(orders: Iterable[KeyOrder]) -> Iterable[RecordedOrder]:
-    return (RecordedOrder(o.sequence, decode_changes(o)) for o in orders if o.action == "configure")
+def _record_orders(orders: Iterable[KeyOrder], round_number: int = 0) -> Iterable[RecordedOrder]:
+    return (
+        RecordedOrder(order.sequence, decode_changes(order), recorded_round=round_number)
+        for order in orders
+        if order.action == "configure"
+    )

@@ -14,6 +14,7 @@ from tallynet.runtime.api.router import Route, Router, RouteTable
 from tallynet.runtime.api.routes import Routes
 from tallynet.runtime.api.server import serve_http, serve_remote_http
 from tallynet.runtime.api.settings_routes import SettingsRoutes
+from tallynet.runtime.api.task_routes import TaskRoutes
 from tallynet.runtime.driver import Driver
 
 
@@ -24,6 +25,7 @@ def list_routes(driver: Driver) -> list[Route]:
         RecoveryRoute(driver),
         SettingsRoutes(driver),
         PhoneRoute(driver),
+        TaskRoutes(driver),
         MonitoringRoutes(driver),
     )
     return [route for group in groups for route in group.list_routes()]

@@ -13,6 +13,7 @@ from tallynet.protocol.versions import FIRST_CLUSTER_VERSION
 from tallynet.tally.accuracy import FleetAccuracy
 
 JSON_TYPE = "application/json"
+MAX_TASK_PART_BYTES = 2**20
 BINARY_TYPE = "application/octet-stream"
 MESSAGEPACK_TYPE = "application/msgpack"
 PROMETHEUS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -92,6 +93,11 @@ class RoundSettings(Struct, frozen=True):
     round: int
     settings: Settings
     orders: tuple[RecordedOrder, ...]
+    announced_task: Settings | None = None  # the newest settings, with the task that is pending
+
+
+class TaskUpload(Struct, frozen=True):
+    offset: int  # of the next part; the file's size once it is complete and verified
 
 
 class FleetVersions(Struct, frozen=True):

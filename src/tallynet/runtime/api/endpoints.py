@@ -19,6 +19,7 @@ from tallynet.runtime.api.bodies import (
     RecoveryResult,
     RegisteredPhones,
     RoundSettings,
+    TaskUpload,
 )
 
 Content = type | str  # the type of a JSON body, or the media type of any other body
@@ -54,7 +55,7 @@ class Endpoint(enum.Enum):
             422: "class_out_of_range, wrong_task",
             503: "catching_up",
         },
-        ("task_digest", "timeout"),
+        ("task_digest", "ready_task_file", "timeout"),
         BINARY_TYPE,
     )
     GET_ROUND = Operation(
@@ -186,6 +187,29 @@ class Endpoint(enum.Enum):
         {200: FleetVersions},
         {400: "invalid_parameter", 503: "unavailable"},
         ("timeout",),
+    )
+    GET_TASK_FILE = Operation(
+        "GET",
+        "/v1/tasks/{file_digest}",
+        "Get up to 1 MiB of a published task's file. The answer is empty at its end.",
+        {200: BINARY_TYPE},
+        {**_READ_ERRORS, 404: "unknown_task"},
+        ("offset", "timeout"),
+    )
+    PUT_TASK_FILE = Operation(
+        "PUT",
+        "/v1/tasks/{file_digest}/part",
+        "Upload up to 1 MiB of a task's file. A part at an unexpected offset is ignored.",
+        {200: TaskUpload},
+        {
+            400: "invalid_parameter, invalid_body",
+            403: "read_only_token",
+            413: "body_too_large",
+            422: "invalid_order, wrong_digest",
+            503: "unavailable",
+        },
+        ("size", "offset"),
+        BINARY_TYPE,
     )
     GET_MEMBERS = Operation(
         "GET",

@@ -20,6 +20,10 @@ _PARAMETER_SCHEMAS = {
     "include_unconfirmed": {"type": "boolean"},
     "permission": {"type": "string"},
     "task_digest": {"type": "string"},
+    "file_digest": {"type": "string"},
+    "ready_task_file": {"type": "string"},
+    "offset": {"type": "integer", "minimum": 0},
+    "size": {"type": "integer", "minimum": 1},
     "timeout": {"type": "number", "minimum": 0, "maximum": MAX_TIMEOUT_SECONDS},
 }
 

@@ -8,6 +8,7 @@ MAX_TIMEOUT_SECONDS = 7 * 86_400
 MAX_NUMBER = 10**18 - 1  # rounds and heights are signed 64-bit integers on disk
 
 _INTEGER = re.compile(r"[0-9]{1,18}")
+_DIGEST = re.compile(r"[0-9a-fA-F]{64}")
 _QUOTED_LENGTH = 40
 
 
@@ -17,6 +18,17 @@ def parse_path_number(request: Request, name: str) -> int:
 
 def parse_query_number(request: Request, name: str, default: int) -> int:
     return _parse_integer(name, request.query.get(name) or str(default), 1, MAX_NUMBER)
+
+
+def parse_query_size(request: Request, name: str, minimum: int, maximum: int) -> int:
+    """An absent parameter is 0."""
+    return _parse_integer(name, request.query.get(name) or "0", minimum, maximum)
+
+
+def parse_digest(name: str, text: str) -> bytes:
+    if not _DIGEST.fullmatch(text):
+        raise _build_error(name, text, "64 hexadecimal digits")
+    return bytes.fromhex(text)
 
 
 def parse_boolean(request: Request, name: str) -> bool:

@@ -14,6 +14,7 @@ from tallynet.protocol.interface import VoteResult, VoteState
 from tallynet.protocol.peer import DEFAULT_TIMING
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
     MESSAGEPACK_TYPE,
@@ -34,7 +35,12 @@ from tallynet.runtime.api.parameters import (
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.api.settings_routes import check_last_order
 from tallynet.runtime.api.status import collect_peer_status
-from tallynet.runtime.api.votes import DEFAULT_VOTE_TIMEOUT_SECONDS, build_vote_response, read_vote
+from tallynet.runtime.api.votes import (
+    DEFAULT_VOTE_TIMEOUT_SECONDS,
+    SubmittedVote,
+    build_conflict_error,
+    build_vote_response,
+)
 from tallynet.runtime.driver import Driver
 from tallynet.runtime.tasks import run_in_thread
 from tallynet.tally.labels import Labels
@@ -84,7 +90,10 @@ class Routes:
     async def put_vote(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         timeout_seconds = parse_timeout(request, DEFAULT_VOTE_TIMEOUT_SECONDS)
-        vote = await read_vote(request, self._get_settings(round_number))
+        submitted = SubmittedVote(request, await request.read_body())
+        is_same_task = submitted.task_digest in (None, self._get_settings(round_number).task_digest)
+        if is_same_task:  # a peer that is catching up may not know of another task yet
+            self._parse_vote(submitted, round_number)
         pending: VoteResult | None = None
         was_decided = round_number <= self._peer.last_decided_round
 
@@ -92,6 +101,9 @@ class Routes:
             nonlocal pending
             if not self._driver.is_confirmed:
                 return None
+            if submitted.ready_file_digest is not None:
+                self._requests.report_task_readiness(submitted.ready_file_digest, time.monotonic())
+            vote = self._parse_vote(submitted, round_number)
             result = self._requests.submit_vote(round_number, vote, time.monotonic())
             self._driver.schedule_flush()
             if result.state is VoteState.PENDING:
@@ -111,7 +123,16 @@ class Routes:
                 return build_json_response(Pending("pending"), 202)
             raise self._build_catching_up_error()
         index = self._driver.directory.config.member.index
+        vote = self._parse_vote(submitted, round_number)
         return build_vote_response(result, round_number, index, vote)
+
+    def _parse_vote(self, submitted: SubmittedVote, round_number: int) -> Vote:
+        history = self._peer.keyring.settings
+        file, is_future = history.announced_task, round_number > self._peer.last_decided_round + 1
+        if is_future and file and submitted.task_digest == file.task.task_digest:
+            raise build_conflict_error(VoteState.ROUND_NOT_OPEN, round_number)
+        settings = history.get_settings(round_number)
+        return submitted.parse_vote(settings, history.has_changed_task(round_number))
 
     async def get_record(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.settings_history import apply_changes
 from tallynet.runtime.api.bodies import RoundSettings
 from tallynet.runtime.api.diagnosis import explain_status
 from tallynet.runtime.api.endpoints import Endpoint
@@ -29,9 +30,10 @@ class SettingsRoutes:
         if round_number > open_round:
             raise ApiError(404, "round_not_open", f"round {round_number} is not open yet")
         history = self._peer.keyring.settings
-        return build_json_response(
-            RoundSettings(round_number, history.get_settings(round_number), history.orders)
-        )
+        settings, announced = history.get_settings(round_number), None
+        if history.announced_task is not None:
+            announced = apply_changes(history.newest_settings, history.task_orders[-1][0].changes)
+        return build_json_response(RoundSettings(round_number, settings, history.orders, announced))
 
 
 def check_last_order(driver: Driver, orders: Sequence[KeyOrder]) -> None:

@@ -15,6 +15,7 @@ STATUS_CODES = {
     "revoked": 403,
     "not_permitted": 403,
     "unknown_route": 404,
+    "unknown_task": 404,
     "timeout": 408,
     "round_not_open": 409,
     "round_closed": 409,

@@ -151,4 +151,5 @@ class ChainView:
             len(final.participants),
             len(self._history.build_registry(decision.height).members),
             self.get_task(round_number),
+            *self._history.keyring.settings.find_task_files(round_number),
         )

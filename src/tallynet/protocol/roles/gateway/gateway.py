@@ -37,6 +37,7 @@ from tallynet.protocol.roles.gateway.tunnel import Content, Tunnel, forward_mess
 from tallynet.protocol.roles.gateway.vector_search import VectorSearches, answer_vector_request
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.protocol.services.task_files.service import TaskFiles
 from tallynet.voter_protocol.bodies import MAX_ENVELOPE_BYTES
 from tallynet.voter_protocol.codec import compute_max_payload_size
 from tallynet.voter_protocol.keys import SigningKey
@@ -79,6 +80,7 @@ class Gateway:
         labels: LabelStore,
         height_states: HeightStates,
         membership: MembershipAgent,
+        task_files: TaskFiles,
         key: SigningKey,
         is_ready: Callable[[], bool],
         lacks_quorum: Callable[[], bool],
@@ -123,6 +125,7 @@ class Gateway:
             disk,
             history,
             membership,
+            task_files,
             view,
             evidence,
             collector,

@@ -23,10 +23,15 @@ class LabelPacer:
         self._history = history
         self._idle_time = -math.inf  # when the last answer has left the uplink
 
+    @property
+    def is_limited(self) -> bool:
+        member = self._history.epoch.registry.find_member(self._index)
+        return member is not None and bool(member.uplink_kbps) and has_low_bandwidth(member)
+
     def reserve_uplink(self, byte_count: int) -> RefusalError | None:
         """Return the refusal, if earlier answers are still queued."""
         member, now = self._history.epoch.registry.find_member(self._index), self._clock.now
-        if member is None or not (member.uplink_kbps and has_low_bandwidth(member)):
+        if member is None or not self.is_limited:
             return None
         if (delay := self._idle_time - now) > MAX_QUEUE_SECONDS:
             message = f"labels for other phones fill the uplink of {member.uplink_kbps} kbit/s"

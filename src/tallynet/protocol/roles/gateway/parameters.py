@@ -22,6 +22,7 @@ class Parameters(Struct, frozen=True):
     payload: str = ""
     offset: _Index = 0
     attempt: _Index = 0
+    file: Annotated[str, Meta(pattern="^([0-9a-f]{64})?$")] = ""
 
 
 def parse_parameters(query: Mapping[str, str]) -> Parameters:

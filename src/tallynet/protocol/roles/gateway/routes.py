@@ -12,6 +12,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.genesis import Member
+from tallynet.protocol.messages.task_files import MAX_PART_BYTES
 from tallynet.protocol.roles.gateway.answers import Answer, CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
 from tallynet.protocol.roles.gateway.chain_view import ChainView
@@ -26,6 +27,7 @@ from tallynet.protocol.roles.gateway.results import Results
 from tallynet.protocol.roles.gateway.uploads import PartialUploads
 from tallynet.protocol.roles.gateway.vector_search import VectorSearches
 from tallynet.protocol.services.membership.agent import MembershipAgent
+from tallynet.protocol.services.task_files.service import TaskFiles
 from tallynet.voter_protocol.bodies import (
     MAX_LIST_COUNT,
     Body,
@@ -54,6 +56,9 @@ from tallynet.voter_protocol.statements import (
 PHONE_REQUESTS_PER_SECOND, PHONE_REQUEST_BURST = 1, 32
 # Those of a running phone follow the rounds and its application, and cost no signature.
 READS_PER_SECOND, READ_BURST = 20, 100
+# Anyone can ask for them. This is at most 50 MB/s, and about a tenth of the event loop's time.
+TASK_PARTS_PER_SECOND, TASK_PART_BURST = 200, 50
+MAX_PACED_TASK_PART_BYTES = 2**14  # the signatures of a thin uplink queue behind it
 
 _Statement = TypeVar("_Statement", Vote, Confirmation, Presence, Read, Inquiry)
 # It gets a verified `Read`, and calls the second argument once.
@@ -73,6 +78,7 @@ class Routes:
         disk: Disk,
         history: History,
         membership: MembershipAgent,
+        task_files: TaskFiles,
         view: ChainView,
         evidence: Evidence,
         collector: CertificateCollector,
@@ -89,6 +95,7 @@ class Routes:
         self._disk = disk
         self._history = history
         self._membership = membership
+        self._task_files = task_files
         self._view = view
         self._evidence = evidence
         self._collector = collector
@@ -101,6 +108,9 @@ class Routes:
         self._explain_outage = explain_outage
         self.handle_read: ReadHandler | None = None  # the driver sets it
         self._read_limiter = RateLimiter("reads of a phone", READS_PER_SECOND, READ_BURST)
+        self._task_limiter = RateLimiter(
+            "parts of task files", TASK_PARTS_PER_SECOND, TASK_PART_BURST, "overloaded"
+        )
         self._uploads = PartialUploads()
         self._pacer = LabelPacer(environment, history)
         self._phone_limiter = RateLimiter(
@@ -217,6 +227,7 @@ class Routes:
         confirmation = self._verify_request(signed, Confirmation)
         round_number, voter = confirmation.round_number, confirmation.voter
         self._phone_limiter.take_token(voter, self._clock.now)
+        self._task_files.readiness.add_voter(voter, confirmation.ready_file_digest)
         if request.body.evidence is not None:
             self._evidence.add_certificate(request.body.evidence)
             self._outbox.notify_progress()  # the driver logs a contradiction
@@ -247,8 +258,9 @@ class Routes:
         if vote.round_number > status.last_final_round + 1:
             message = f"the last final round on this server is {status.last_final_round}"
             raise RefusalError("round_not_open", message)
-        if vote.task != status.task:
-            raise RefusalError("wrong_task", f"the vote is for {vote.task}; expected {status.task}")
+        if vote.task != (task := self._view.get_task(vote.round_number)):
+            raise RefusalError("wrong_task", f"the vote is for {vote.task}; expected {task}")
+        self._task_files.readiness.add_voter(vote.voter, vote.ready_file_digest)
         payload = None
         if self._votes.needs_vector(vote):
             if transfer.size > (limit := compute_max_payload_size(vote.task)):
@@ -266,6 +278,25 @@ class Routes:
         if (codec := self._results.find_codec(vote.round_number, base_round)) is None:
             raise RefusalError("unknown_base", f"the labels of round {base_round} are lost")
         return codec
+
+    def _handle_task(self, request: _Request) -> None:
+        """An upload that no order names is not public."""
+        file_digest, offset = bytes.fromhex(request.parameters.file), request.parameters.offset
+        files = self._history.keyring.settings.list_task_files(includes_past=True)
+        file = next((item for item in files if item.file_digest == file_digest), None)
+        if file is None:
+            self._check_availability()
+            raise RefusalError("unknown_task", f"no task has the file {request.parameters.file!r}")
+        if offset >= file.file_size:
+            raise FormatError(f"offset is {offset}; expected 0 to {file.file_size - 1}")
+        self._task_limiter.take_token(None, self._clock.now)
+        max_bytes = MAX_PACED_TASK_PART_BYTES if self._pacer.is_limited else MAX_PART_BYTES
+        if (part := self._task_files.store.read_part(file_digest, offset, max_bytes)) is None:
+            raise RefusalError("unavailable", "this server is fetching the task's file")
+        if (refusal := self._pacer.reserve_uplink(len(part))) is not None:
+            raise refusal
+        transfer = Transfer(0, file.file_size, file_digest, offset)
+        self._send_body(request, 200, transfer=transfer, payload=part)
 
     def _handle_presence(self, request: _Request) -> None:
         def send_status() -> None:
@@ -380,6 +411,7 @@ ROUTES = {
     "GET /v1/state": Routes._handle_state,
     "PUT /v1/confirmation": Routes._handle_confirmation,
     "PUT /v1/vote": Routes._handle_vote,
+    "GET /v1/task": Routes._handle_task,
     "PUT /v1/presence": Routes._handle_presence,
     "PUT /v1/inquiry": Routes._handle_inquiry,
     "PUT /v1/read": Routes._handle_read,

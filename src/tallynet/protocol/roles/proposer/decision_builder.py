@@ -33,6 +33,7 @@ from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
 from tallynet.protocol.roles.proposer.supervisor import Phase, Supervisor
+from tallynet.protocol.roles.proposer.task_switch import TaskSwitch
 from tallynet.protocol.roles.proposer.version_polls import VersionPolls
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.membership.removal_policy import FleetState, collect_indices
@@ -74,6 +75,7 @@ class DecisionBuilder:
         )
         self._scan = InventoryScan()
         self.versions = VersionPolls(environment, history, supervisor)
+        self.task_switch = TaskSwitch(environment, history)
         self._start_time = self._clock.now
         self.is_poll_complete = False
         self._silent: PeerSet | None = None  # the acceptors that the last complete poll has missed
@@ -99,6 +101,7 @@ class DecisionBuilder:
         """A duplicate stays one, also while its reporter has not answered the newest poll."""
         duplicates = HandoverEvidence(duplicate_indices=self._evidence.duplicate_indices)
         self._evidence = evidence | duplicates
+        self.task_switch.add_evidence(evidence.task)
 
     def handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
         self.is_poll_complete = is_complete
@@ -193,7 +196,11 @@ class DecisionBuilder:
         )
         if result is not None:
             verdicts = judge_orders(
-                self._history.keyring, epoch.registry, decision, self.versions.outdated_peers
+                self._history.keyring,
+                epoch.registry,
+                decision,
+                self.versions.outdated_peers,
+                self.task_switch.explain_delay(),
             )
             decision = replace(decision, order_verdicts=verdicts.encode_verdicts())
         # A round waits for an abort, and for the next one if peers fail during its transfer. So

@@ -273,6 +273,7 @@ class Proposer:
             self._leader, self._request_time
         )
         is_due |= self._builder.versions.needs_poll
+        is_due |= self._builder.task_switch.needs_poll(self._request_time)
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._clock.now - self._ballots.start_time
         # The peers that a heal brings back may have promised a higher ballot.

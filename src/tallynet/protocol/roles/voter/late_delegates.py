@@ -45,7 +45,7 @@ class LateDelegates:
         self._timing = environment.identity.timing
         self._detector = detector
         self._disk = disk
-        self._epoch = history.epoch
+        self._history, self._epoch = history, history.epoch
         self._member = history.epoch.registry.members[self._index]
         self._labels = labels
         self._cell = cell
@@ -93,6 +93,8 @@ class LateDelegates:
         """It is None if sending it would gain nothing, or could delay the vote by seconds."""
         number = self._epoch.round_number - 1
         if not (self._bases.is_revision_useful and uses_bases(self._member, self._cell)):
+            return None
+        if self._history.get_settings(number).task != self._epoch.settings.task:
             return None
         if (saved := read_saved_vote(self._disk, number)) is None:
             return None

@@ -35,6 +35,7 @@ class UploadBases:
         self._clock = environment.clock
         self._history = history
         self._round_number = history.epoch.round_number
+        self._task = history.epoch.settings.task  # of `_bases`
         self._expiry = math.inf  # of the bases of final rounds
         self._bases: dict[tuple[int, int], _Base] = {}  # by (voter, delegate)
         self.is_revision_useful = True  # for this peer's last vote that had a base
@@ -66,6 +67,11 @@ class UploadBases:
 
     def remove_base(self, route: tuple[int, int]) -> None:
         self._bases.pop(route, None)
+
+    def handle_new_height(self) -> None:
+        """A vote for another task is no base, and may have another length."""
+        if self._task != (task := self._history.epoch.settings.task):
+            self._task, self._bases, self._sessions = task, {}, {}
 
     def check_timeouts(self) -> None:
         """Keep the bases of the last final round for a while, and no older ones."""

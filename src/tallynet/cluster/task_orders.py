@@ -1,0 +1,45 @@
+"""The operator's change of a running network's task."""
+
+import hashlib
+from pathlib import Path
+
+import msgspec
+
+from tallynet.client import Client
+from tallynet.cluster.settings_orders import order_settings
+from tallynet.errors import OperatorError
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.records.settings_history import (
+    TASK_SETTINGS,
+    OrderRefusedError,
+    RecordedOrder,
+    apply_changes,
+)
+
+
+def publish_task(
+    directory: Path, client: Client, task: Settings, content: bytes, timeout_seconds: float
+) -> RecordedOrder:
+    """Upload the file `content`, and order the task that the fields of `task` describe.
+
+    If that task is announced already, only the upload is repeated.
+    """
+    values = msgspec.to_builtins(task) | {
+        "has_accuracy_probes": bool(task.has_accuracy_probes),
+        "task_file_digest": hashlib.sha256(content).hexdigest(),
+        "task_file_size": len(content),
+    }
+    changes, network = {name: values[name] for name in TASK_SETTINGS}, client.get_settings()
+    try:
+        file = apply_changes(network.settings, changes).task_file
+    except OrderRefusedError as error:
+        raise OperatorError(f"the task is invalid: {error}") from error
+    if (minimum := network.settings.minimum_label_votes) < task.minimum_label_votes:
+        raise OperatorError(
+            f"the task needs {task.minimum_label_votes} votes for a label, and the network has "
+            f"{minimum}; first run `tallynet settings set` with --minimum-label-votes"
+        )
+    client.upload_task_file(content)
+    if network.announced_task is not None and network.announced_task.task_file == file:
+        return [order for order in network.orders if order.changes == changes][-1]
+    return order_settings(directory, client, changes, timeout_seconds)
