@@ -32,11 +32,11 @@ from tallynet.runtime.api.bodies import (
     RecoveryRequest,
     RecoveryResult,
     RegisteredPhones,
-    RoundSettings,
     TaskUpload,
 )
 from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
+from tallynet.runtime.api.bodies import RoundSettings as RoundSettings
 from tallynet.runtime.api.deadline_socket import DeadlineSocket
 from tallynet.runtime.api.proof import (
     API_HOST,

@@ -61,12 +61,14 @@ def test_phones_learn_from_each_other_in_visits(text_network):
     assert "has another decision on this phone" in output
 
 
-def test_learning_visit_refuses_another_task_before_it_writes_or_sends(text_network, tmp_path):
+def test_learning_visit_refuses_another_task_before_it_writes_or_votes(text_network, tmp_path):
+    text_network.start_servers(text_network.servers)  # only they know of later tasks
     (tmp_path / "public.txt").write_text("other words\n")
     run_command("learn", "build", "public.txt", "--output", "other.task")
     output = run_learning_visit(text_network, 3, "--task", "other.task", exit_code=1)
     assert "has another task" in output
     assert not (tmp_path / "3.npz").exists()
+    assert not text_network.clients[0].get_attendance().is_voting
 
 
 def test_visit_names_the_failure_of_each_server(tmp_path):
@@ -106,4 +108,4 @@ def test_archive_discards_the_replaced_rounds(tmp_path):
         archive.accept_labels(FinalLabels(round_number, np.arange(3), None, "hash", 3, 5))
     archive.discard_rounds(2)
     assert (archive.find_last_round(), archive.read_labels(2)) == (1, None)
-    assert archive.read_labels(1)[2:] == (None, "hash", 3, 5)
+    assert archive.read_labels(1)[2:] == (None, "hash", 3, 5, None)

@@ -33,6 +33,7 @@ def test_tutorial_commands_print_the_documented_output(run_script):
     ("page", "heading"),
     [
         ("operations.md", "Replace a server"),
+        ("changes.md", "Example: a shorter straggler timeout"),
         ("failure-modes.md", "Example: find out why a round stalls"),
         ("disaster-recovery.md", "Example: lose most of the servers"),
     ],

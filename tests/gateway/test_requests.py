@@ -58,6 +58,10 @@ def list_invalid_requests(fleet):
     def change_transfer(**changes):
         return edit_body(vote, transfer=lambda transfer: replace(transfer, **changes))
 
+    def extend_statement(byte_count):
+        suffix = b"x" * byte_count
+        return edit_body(vote, signed=lambda old: Signed(old.statement + suffix, old.signatures))
+
     unsigned = msgspec.msgpack.encode(build_phone_member(100))
     usurper = fleet.create_phone(phone.index)
     usurper.key = derive_simulated_key(100)
@@ -75,6 +79,7 @@ def list_invalid_requests(fleet):
             change_transfer(base_round=7),
             change_transfer(payload_digest=bytes(32)),
             change_transfer(offset=1),
+            extend_statement(1),
             phone.build_confirmation(1, evidence=sign_certificate(phone.results[1], range(4))),
         ],
         "wrong_network": [
@@ -84,7 +89,7 @@ def list_invalid_requests(fleet):
         "invalid_signature": [
             fleet.build_vote(phone, 2, voter=other.index),
             fleet.build_vote(usurper, 2),
-            edit_body(vote, signed=lambda old: Signed(old.statement + b"x", old.signatures)),
+            extend_statement(32),  # a well-formed `ready_file_digest`
             enroll(phone),
         ],
         "invalid_ticket": [
@@ -104,9 +109,7 @@ def list_invalid_requests(fleet):
         "other_result": [phone.build_confirmation(1, bytes(32))],
         "too_large": [
             change_transfer(size=2**30),
-            edit_body(
-                vote, signed=lambda old: Signed(old.statement + bytes(4_096), old.signatures)
-            ),
+            extend_statement(4_096),
         ],
         "unavailable": [edit_query(state, list="2"), phone.build_confirmation(2, bytes(32))],
     }

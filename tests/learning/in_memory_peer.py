@@ -19,7 +19,13 @@ class InMemoryPeer:
     def __init__(self, last_final_round=0, genesis_digest="a", task=TASK, **status_changes):
         counts = {"always_on_count": 10, "target_vote_count": 6, "progress": Progress(0, 6, 10, "")}
         settings = structs.asdict(task.create_settings()) | counts | {"intermittent": False}
-        settings |= {"state": "ready", "cause": "none", "slice_count": 1, "registered_count": 10}
+        settings |= {
+            "state": "ready",
+            "cause": "none",
+            "slice_count": 1,
+            "key_sequence": 0,
+            "registered_count": 10,
+        }
         settings |= status_changes
         self.status = SimpleNamespace(
             peer=0, last_final_round=last_final_round, genesis_digest=genesis_digest, **settings

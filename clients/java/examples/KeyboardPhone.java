@@ -16,7 +16,7 @@ public final class KeyboardPhone extends KeyboardApplication {
     private final Path directory;
 
     private KeyboardPhone(Path directory, KeyboardTask task) {
-        super(directory.toFile(), task, task.getProbeCount());
+        super(directory.toFile(), task);
         this.directory = directory;
     }
 

@@ -41,6 +41,7 @@ from tallynet.learning.keyboard.neural import create_embedding_bridge
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.learner import State
 from tallynet.learning.task import Task
+from tallynet.learning.task_tracker import select_task_path
 from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES, MARKERS, read_lines
 from tallynet.learning.text_task import Vocabulary, read_text_task
 from tallynet.learning.training_loop import RoundOutcome, TrainingLoop
@@ -203,7 +204,7 @@ def train_model(
     target_path = checkpoint_path.resolve()  # a link may change while the lock is held
     # The key is the only file of a peer directory that no command replaces.
     with lock_exclusively(peer_directory / KEY_NAME, message), lock_checkpoint(target_path):
-        task = read_text_task(task_path)
+        task = read_text_task(select_task_path(task_path, target_path))
         learner, prepare_vote = create_learner(
             model_name, task, text_path, target_path.exists(), votes_on_every_probe
         )
@@ -216,7 +217,7 @@ def train_model(
             prepare_vote=prepare_vote,
         )
         while loop.completed_round < last_round:
-            click.echo(_format_outcome(loop.run_round(last_round), task.bridge is not None))
+            click.echo(_format_outcome(loop.run_round(last_round), loop.task.bridge is not None))
             if isinstance(learner, Keyboard):
                 _print_progress(learner, loop.completed_round, last_round)
     click.echo(f"{checkpoint_path} holds the model after round {loop.completed_round}.")
@@ -272,7 +273,7 @@ def predict_words(
     """Print the most likely words after a message that starts with WORDS, best first."""
     if words and contexts_path:
         raise click.UsageError("give WORDS or --contexts, not both.")
-    task = read_text_task(task_path)
+    task = read_text_task(select_task_path(task_path, checkpoint_path))
     messages = read_lines([contexts_path]) if contexts_path else [" ".join(words)]
     if isinstance(task, Task):
         examples = Vocabulary(task).encode_examples(read_lines([text_path]))
@@ -307,7 +308,8 @@ def evaluate_model(
     test_path: Path | None,
 ) -> None:
     """Compare the model with the best one that needs no network."""
-    keyboard = create_keyboard(model_name, read_text_task(task_path), text_path, checkpoint_path)
+    task = read_text_task(select_task_path(task_path, checkpoint_path))
+    keyboard = create_keyboard(model_name, task, text_path, checkpoint_path)
     baseline, metrics = keyboard.compare_models(test_path)
     if metrics.word_count == 0:
         raise OperatorError(
@@ -340,7 +342,8 @@ def roll_back_model(
     task_path: Path, text_path: Path, checkpoint_path: Path, model_name: str
 ) -> None:
     """Return to the model before the current one, until a later round has a better one."""
-    keyboard = create_keyboard(model_name, read_text_task(task_path), text_path)
+    task = read_text_task(select_task_path(task_path, checkpoint_path))
+    keyboard = create_keyboard(model_name, task, text_path)
     target_path = checkpoint_path.resolve()
     with lock_checkpoint(target_path):
         header = restore_checkpoint(target_path, keyboard, keyboard.task.compute_digest())
@@ -365,7 +368,8 @@ def export_network(
     import_torch("`learn export`", "onnxscript", "onnx")
     from tallynet.learning.keyboard.pretrained import PretrainedKeyboard, export_onnx
 
-    keyboard = create_keyboard("pretrained", read_text_task(task_path), text_path, checkpoint_path)
+    task = read_text_task(select_task_path(task_path, checkpoint_path))
+    keyboard = create_keyboard("pretrained", task, text_path, checkpoint_path)
     assert isinstance(keyboard, PretrainedKeyboard)
     network = keyboard.distill_network(_create_progress_reporter("distillation"))
     replace_file(output_path, export_onnx(keyboard.task, network.weights))

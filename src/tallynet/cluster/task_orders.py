@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from tallynet.client import Client
+from tallynet.cluster.server_lists import read_network_keyring, sign_server_list, submit_server_list
 from tallynet.cluster.settings_orders import order_settings
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Settings
@@ -15,6 +16,7 @@ from tallynet.protocol.records.settings_history import (
     RecordedOrder,
     apply_changes,
 )
+from tallynet.runtime.directory import read_genesis
 
 
 def publish_task(
@@ -39,6 +41,10 @@ def publish_task(
             f"the task needs {task.minimum_label_votes} votes for a label, and the network has "
             f"{minimum}; first run `tallynet settings set` with --minimum-label-votes"
         )
+    lists = read_network_keyring(read_genesis(directory), client).server_lists
+    if lists and lists[-1].content.minimum_label_votes < task.minimum_label_votes:
+        # Phones check the list's minimum, which an order for a higher one has left behind.
+        submit_server_list(directory, client, sign_server_list(directory, client), timeout_seconds)
     client.upload_task_file(content)
     if network.announced_task is not None and network.announced_task.task_file == file:
         return [order for order in network.orders if order.changes == changes][-1]

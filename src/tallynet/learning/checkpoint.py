@@ -97,6 +97,10 @@ def read_matching_checkpoint(
     return header, state
 
 
+def read_task_digest(path: Path) -> str:
+    return _read_checkpoint(path)[0].task_digest
+
+
 def apply_state(path: Path, learner: Stateful, state: State) -> None:
     """Give `learner` the `state` that was read from `path`."""
     try:

@@ -20,6 +20,7 @@ from tallynet.learning.learner import (
 )
 from tallynet.learning.learner_calls import wrap_learner_errors
 from tallynet.learning.round_client import RoundClient
+from tallynet.learning.task_tracker import TaskTracker
 from tallynet.runtime.files import replace_file
 
 _logger = logging.getLogger(__name__)
@@ -32,15 +33,17 @@ class ChainMismatchError(OperatorError):
 class CheckpointStore:
     """Saves `learner` to a new `path`, or loads it from an existing one."""
 
-    def __init__(self, path: Path, learner: Stateful, rounds: RoundClient) -> None:
+    def __init__(
+        self, path: Path, learner: Stateful, rounds: RoundClient, tasks: TaskTracker
+    ) -> None:
         self.path = path
-        self._learner, self._rounds = learner, rounds
+        self._learner, self._rounds, self._tasks = learner, rounds, tasks
         # Of the checkpoint whose state the learner has. None during and after a partial update.
         self._version: bytes | None = None
         status = rounds.first_status
-        self.header = CheckpointHeader(
-            type(learner).__name__, status.task_digest, status.genesis_digest, 0
-        )
+        is_current = tasks.task.has_digest(status.task_digest)
+        digest = status.task_digest if is_current else tasks.task.compute_digest()
+        self.header = CheckpointHeader(type(learner).__name__, digest, status.genesis_digest, 0)
         if not self.path.exists():
             with lock_checkpoint(self.path):
                 if not self.path.exists():
@@ -86,7 +89,8 @@ class CheckpointStore:
     def _read_checkpoint(self) -> tuple[bytes, CheckpointHeader, State]:
         path, status = self.path, self._rounds.first_status
         version = compute_file_version(path)
-        header, state = read_matching_checkpoint(path, self._learner, status.task_digest)
+        digest = self._tasks.adopt_checkpoint_task()
+        header, state = read_matching_checkpoint(path, self._learner, digest)
         if header.network_digest != status.genesis_digest:
             raise OperatorError(
                 f"checkpoint {path} belongs to network {header.network_digest}; "

@@ -2,9 +2,15 @@
 
 import itertools
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any, NamedTuple, Protocol, runtime_checkable
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, runtime_checkable
 
+import numpy as np
 from numpy.typing import NDArray
+
+from tallynet.tally.vector import ABSTAIN
+
+if TYPE_CHECKING:
+    from tallynet.learning.task import BaseTask
 
 Array = NDArray[Any]
 State = Mapping[str, Array]
@@ -40,13 +46,36 @@ class RoundLabels(NamedTuple):
 
 
 class LostRound(RoundLabels):
-    """Stands for a round whose labels are lost, although other learners may have read them."""
+    """Stands for a round whose labels are lost, although other learners may have read them.
+
+    It also stands for a round of another task.
+    """
+
+    @classmethod
+    def create_empty(cls, round_number: int, probe_count: int) -> "LostRound":
+        labels = np.full(probe_count, ABSTAIN, np.int32)
+        return cls(round_number, labels, labels.astype(np.int8))
 
 
 def batch_rounds(rounds: Iterable[RoundLabels]) -> Iterator[list[RoundLabels]]:
     iterator = iter(rounds)
     while batch := list(itertools.islice(iterator, ROUND_BATCH_SIZE)):
         yield batch
+
+
+@runtime_checkable
+class MigratingLearner(Protocol):
+    """A learner that follows `tallynet task publish`. Without these methods, it is never ready."""
+
+    def decode_task(self, content: bytes) -> "BaseTask":
+        """Return the task of a published file. Raise `ValueError` if this learner cannot use it."""
+
+    def change_task(self, task: Any, first_round: int | None) -> None:
+        """Continue with `task`, and keep what still applies to it.
+
+        `task` is the first one or a result of `decode_task`, and may be the present one.
+        `first_round` is the round with which it begins, if that is known to be the next one.
+        """
 
 
 @runtime_checkable

@@ -15,7 +15,6 @@ from tallynet.learning.learner import (
     RoundLabels,
 )
 from tallynet.protocol.interface import RoundRecord
-from tallynet.tally.vector import ABSTAIN
 
 DEFAULT_TIMEOUT_SECONDS = 3600.0
 LONG_ROUND_TIMEOUT_SECONDS = 7 * 86_400.0
@@ -46,7 +45,7 @@ class RoundClient:
         is_long = isinstance(client, api.Client) and client.is_peer_intermittent
         default_seconds = LONG_ROUND_TIMEOUT_SECONDS if is_long else DEFAULT_TIMEOUT_SECONDS
         self._timeout_seconds = default_seconds if timeout_seconds is None else timeout_seconds
-        # Only its constant fields are valid, which a peer that is catching up also knows.
+        # A peer that is catching up knows only the identities for certain.
         self.first_status = self._retry_request("the peer has no status", self._request_status)
 
     def get_ready_status(self, next_round: int) -> api.PeerStatus:
@@ -61,7 +60,10 @@ class RoundClient:
         return self.retry_round_request(next_round, request_status)
 
     def fetch_labels(
-        self, round_number: int, submit_vote: Callable[[float], None] | None = None
+        self,
+        round_number: int,
+        probe_count: int,
+        submit_vote: Callable[[float], None] | None = None,
     ) -> RoundLabels:
         """Call `submit_vote(timeout)` before each wait: the peer may have lost its disk."""
         timeout = self.get_request_timeout()
@@ -81,8 +83,7 @@ class RoundClient:
             if error.code != "lost":
                 raise
             _logger.warning("round %d counts as a round without labels: %s", round_number, error)
-            labels = np.full(self.first_status.probe_count, ABSTAIN, np.int32)
-            return LostRound(round_number, labels, labels.astype(np.int8))
+            return LostRound.create_empty(round_number, probe_count)
 
     def get_request_timeout(self) -> float:
         return min(REQUEST_TIMEOUT_SECONDS, self._timeout_seconds)

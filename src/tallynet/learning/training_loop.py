@@ -16,6 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tallynet import client as api
+from tallynet.errors import OperatorError
 from tallynet.learning.bridge import Mergeable, VoteLayout
 from tallynet.learning.checkpoint import (
     lock_checkpoint,
@@ -24,14 +25,17 @@ from tallynet.learning.checkpoint_store import ChainMismatchError, CheckpointSto
 from tallynet.learning.learner import (
     Array,
     Learner,
+    LostRound,
     RoundLabels,
     ScheduledLearner,
     Stateful,
 )
-from tallynet.learning.learner_calls import LearnerError, adapt_learner, wrap_learner_errors
+from tallynet.learning.learner_calls import LearnerError, wrap_learner_errors
 from tallynet.learning.round_client import PeerTimeoutError, RoundClient
 from tallynet.learning.task import BaseTask
 from tallynet.learning.task_check import check_task
+from tallynet.learning.task_periods import TaskPeriod, TaskPeriods
+from tallynet.learning.task_tracker import TaskTracker, UnusableTaskError
 from tallynet.protocol.interface import RoundRecord
 from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
 
@@ -60,6 +64,9 @@ class TrainingLoop:
     `report_acknowledgement` may be called more than once per round. `prepare_vote` is called before
     each vote is computed.
 
+    A `MigratingLearner` follows the network from `task` to each later one, whose file is stored
+    beside the checkpoint. A new learner skips the rounds before the first one of `task`.
+
     The checkpoint is locked while a round runs. One that changes between two calls is loaded again.
     """
 
@@ -75,18 +82,24 @@ class TrainingLoop:
         prepare_vote: Callable[[], None] = lambda: None,
     ) -> None:
         self._learner = learner
-        self._steps = adapt_learner(learner, task, Path(checkpoint_path).exists())
-        self._task = task
+        self._tasks = TaskTracker(learner, task, path := Path(checkpoint_path).resolve())
         self._client = client
         self._report_acknowledgement = report_acknowledgement
         self._prepare_vote = prepare_vote
         self._vote: _Vote | None = None
         self._rounds = RoundClient(client, timeout_seconds)
         self._status = self._rounds.first_status
-        check_task(task, self._status)
-        with wrap_learner_errors(learner, "describe_architecture", 0):
-            self._mergeable = _select_mergeable(learner, task)
-        self._checkpoint = CheckpointStore(Path(checkpoint_path).resolve(), learner, self._rounds)
+        self._periods = TaskPeriods(client, self._rounds)
+        self._unusable_files: set[str] = set()
+        self._checked: tuple[BaseTask, int] | None = None  # a task, and the minimum of label votes
+        self._check_first_task(path)
+        self._checkpoint = CheckpointStore(path, learner, self._rounds, self._tasks)
+        self._select_mergeable()
+
+    @property
+    def task(self) -> BaseTask:
+        """The task that the learner has now."""
+        return self._tasks.task
 
     @property
     def completed_round(self) -> int:
@@ -108,22 +121,101 @@ class TrainingLoop:
         """
         with lock_checkpoint(self._checkpoint.path):
             self._checkpoint.synchronize_learner()
+            final_round = self._get_last_final_round()
+            self._follow_task()
             first_round = self.completed_round + 1
-            return self._complete_rounds(first_round, max(first_round, last_round or 0))
+            return self._complete_rounds(
+                first_round, max(first_round, last_round or 0), final_round
+            )
 
-    def _complete_rounds(self, first_round: int, last_round: int) -> RoundOutcome:
-        final_round = self._get_last_final_round()
+    def _check_first_task(self, checkpoint_path: Path) -> None:
+        """The given task, or that of the checkpoint, must be one that the network has or had."""
+        try:
+            self._check_task()
+        except OperatorError:
+            self._get_last_final_round()  # a peer that is catching up may lack orders
+            if checkpoint_path.exists():
+                self._tasks.adopt_checkpoint_task()
+            if not any(self.task.has_digest(p.task_digest) for p in self._periods.periods[:-1]):
+                self._check_task()
+
+    def _check_task(self) -> None:
+        """Compare the learner's task with the open round's. It logs a warning only once."""
+        if (checked := (self.task, self._status.minimum_label_votes)) != self._checked:
+            check_task(self.task, self._status)
+            self._checked = checked
+
+    def _follow_task(self) -> None:
+        """Give the learner the task of its next round. A new one begins with its own task."""
+        periods, header = self._periods, self._checkpoint.header
+        period = periods.find_period(header.round + 1)
+        if self.task.has_digest(period.task_digest):
+            return
+        if header.round == 0:
+            period = next(p for p in periods.periods if self.task.has_digest(p.task_digest))
+            header = replace(header, round=period.first_round - 1)
+        self._fetch_task(period)
+        self._checkpoint.mark_learner_modified()
+        try:
+            self._tasks.change_task(period.task_digest, period.first_round)
+            self._checkpoint.save_learner(replace(header, task_digest=period.task_digest))
+        except BaseException:
+            self._checkpoint.roll_back_learner()
+            raise
+        finally:
+            self._select_mergeable()
+        self._tasks.delete_older_files(period.task_digest)
+        _logger.info("round %d has the task %s", period.first_round, period.task_digest)
+
+    def _fetch_task(self, period: TaskPeriod) -> None:
+        if self._tasks.has_task(period.task_digest):
+            return
+        if not (self._tasks.can_migrate and period.file_digest):
+            raise UnusableTaskError(
+                f"the network has changed its task to {period.task_digest}, which "
+                f"{type(self._learner).__name__} cannot follow; start a learner for that task, "
+                "with a new checkpoint"
+            )
+        content = self._rounds.retry_round_request(
+            self.completed_round + 1,
+            lambda: self._client.read_task_file(
+                period.file_digest, self._rounds.get_request_timeout()
+            ),
+        )
+        self._tasks.add_file(period.task_digest, content)
+
+    def _prepare_announced_task(self) -> None:
+        """It follows the vote, and does not wait for the peer's own download."""
+        period = self._periods.announced
+        if period is None or period.file_digest in self._unusable_files:
+            return
+        if self._tasks.can_migrate and not self._tasks.has_task(period.task_digest):
+            try:
+                content = self._client.read_task_file(period.file_digest, timeout=0)
+                self._tasks.add_file(period.task_digest, content)
+            except UnusableTaskError as error:
+                self._unusable_files.add(period.file_digest)
+                _logger.warning("the network has announced a task, but %s", error)
+            except api.ClientError as error:
+                _logger.info("the announced task is fetched in a later round: %s", error)
+
+    def _select_mergeable(self) -> None:
+        with wrap_learner_errors(self._learner, "describe_architecture", self.completed_round):
+            self._mergeable = _select_mergeable(self._learner, self.task)
+
+    def _complete_rounds(self, first_round: int, last_round: int, final_round: int) -> RoundOutcome:
         seconds_to_labels = None
         if final_round < first_round:
             vote = self._create_vote(first_round)
             start_time = time.monotonic()
-            self._rounds.fetch_labels(first_round, partial(self._submit_vote, vote))
+            self._fetch_labels(first_round, partial(self._submit_vote, vote))
             seconds_to_labels = time.monotonic() - start_time
             # A peer that was paused or cut off may since have received several decisions.
             final_round = self._get_last_final_round() if first_round < last_round else 0
             is_behind = final_round > first_round
         else:
             is_behind = True
+        last_round = self._periods.limit_round(first_round, last_round)
         if is_behind and final_round < last_round:
             vote = self._create_vote(final_round + 1)
             self._rounds.retry_round_request(vote.round, lambda: self._submit_vote(vote, timeout=0))
@@ -132,6 +224,7 @@ class TrainingLoop:
         record = self._rounds.get_final_record(numbers[-1])
         self._check_participation(numbers, record)
         labels, merged_row_count = self._learn_rounds(numbers, record)
+        self._prepare_announced_task()
         return RoundOutcome(
             record, labels, None if is_behind else seconds_to_labels, merged_row_count
         )
@@ -146,7 +239,7 @@ class TrainingLoop:
 
         def iterate_results() -> Iterator[RoundLabels]:
             nonlocal labels, merged_row_count
-            for result in map(self._rounds.fetch_labels, numbers):
+            for result in map(self._fetch_labels, numbers):
                 # The merges come first, or they would overwrite what the training changes.
                 merged_row_count += self._merge_rows(result)
                 task_result = self._remove_bridge_probes(result)
@@ -160,7 +253,7 @@ class TrainingLoop:
         self._checkpoint.mark_learner_modified()
         try:
             with wrap_learner_errors(self._learner, "distill_labels", header.round, source_errors):
-                self._steps.learn_rounds(previous, results := iterate_results())
+                self._tasks.steps.learn_rounds(previous, results := iterate_results())
             collections.deque(results, maxlen=0)  # the learner may not have reached their end
             self._checkpoint.save_learner(header)
         except BaseException:
@@ -170,65 +263,78 @@ class TrainingLoop:
         return labels, merged_row_count
 
     def _get_last_final_round(self) -> int:
-        status = self._rounds.get_ready_status(self.completed_round + 1)
-        if status.minimum_label_votes != self._status.minimum_label_votes:
-            check_task(self._task, status)  # an order has changed it
-            self._status = status
-        return status.last_final_round
+        self._status = self._rounds.get_ready_status(self._status.last_final_round + 1)
+        self._periods.refresh_periods(self._status)
+        return self._status.last_final_round
+
+    def _fetch_labels(
+        self, round_number: int, submit_vote: Callable[[float], None] | None = None
+    ) -> RoundLabels:
+        """A round before the first of the learner's task counts as one without labels."""
+        probe_count = self.task.create_settings().probe_count
+        if round_number < self._periods.find_period(self.completed_round + 1).first_round:
+            return LostRound.create_empty(round_number, probe_count)
+        return self._rounds.fetch_labels(round_number, probe_count, submit_vote)
 
     def _create_vote(self, round_number: int) -> _Vote:
         if self._vote is None or self._vote.round != round_number:
+            self._check_task()  # an order can lower the minimum of label votes
             previous = self._fetch_previous_labels(round_number)
             start_time = time.monotonic()
             with wrap_learner_errors(self._learner, "predict_vote", round_number):
                 self._prepare_vote()
-                vector = api.convert_vote(self._steps.create_vote(previous))
-                if len(vector) != (probe_count := self._task.probe_count):
+                vector = api.convert_vote(self._tasks.steps.create_vote(previous))
+                if len(vector) != (probe_count := self.task.probe_count):
                     raise VectorLengthError(
                         f"vote has {len(vector)} elements; expected {probe_count}"
                     )
-                check_class_range(vector, self._task.class_count)
+                check_class_range(vector, self.task.class_count)
             vector = np.concatenate([vector, self._create_bridge_vote(round_number, vector)])
             vote = _Vote(round_number, vector, time.monotonic() - start_time)
-            if self._steps is self._learner:  # a `ScheduledLearner` may record what it has voted
+            if (
+                self._tasks.steps is self._learner
+            ):  # a `ScheduledLearner` may record what it has voted
                 self._checkpoint.save_learner(self._checkpoint.header)
             self._vote = vote
         return self._vote
 
     def _create_bridge_vote(self, round_number: int, task_vote: Array) -> Array:
-        bridge = self._task.bridge
+        bridge = self.task.bridge
         if bridge is None or self._mergeable is None:
             return np.full(bridge.probe_count if bridge else 0, ABSTAIN, np.int32)
-        previous_labels = (
-            self._rounds.fetch_labels(round_number - 1).labels if round_number > 1 else None
-        )
+        previous_labels = self._fetch_labels(round_number - 1).labels if round_number > 1 else None
         status = self._rounds.get_ready_status(self.completed_round + 1)
         layout = VoteLayout(task_vote, status.class_count, status.slice_count)
         with wrap_learner_errors(self._learner, "get_rows", round_number):
             return bridge.create_vote(self._mergeable, round_number, previous_labels, layout)
 
     def _merge_rows(self, result: RoundLabels) -> int:
-        if self._task.bridge is None or self._mergeable is None:
+        if self.task.bridge is None or self._mergeable is None:
             return 0
         with wrap_learner_errors(self._learner, "set_rows", result.round):
-            labels = result.labels[self._task.probe_count :]
-            return self._task.bridge.apply_labels(self._mergeable, result.round, labels)
+            labels = result.labels[self.task.probe_count :]
+            return self.task.bridge.apply_labels(self._mergeable, result.round, labels)
 
     def _remove_bridge_probes(self, result: RoundLabels) -> RoundLabels:
-        count = self._task.probe_count
+        count = self.task.probe_count
         return type(result)(result.round, result.labels[:count], result.count_exponents[:count])
 
     def _fetch_previous_labels(self, round_number: int) -> RoundLabels | None:
         if round_number == 1:
             return None
-        return self._remove_bridge_probes(self._rounds.fetch_labels(round_number - 1))
+        return self._remove_bridge_probes(self._fetch_labels(round_number - 1))
 
     def _submit_vote(self, vote: _Vote, timeout: float) -> None:
         self._checkpoint.check_chain(self._checkpoint.header)
-        task_digest = self._status.task_digest
+        task_digest, announced = (
+            self._periods.find_period(vote.round).task_digest,
+            self._periods.announced,
+        )
+        is_ready = announced is not None and self._tasks.has_task(announced.task_digest)
+        readiness = {"ready_task_file": announced.file_digest} if announced and is_ready else {}
         try:
             acknowledgement = self._client.submit_vote(
-                vote.round, vote.vector, timeout, task_digest
+                vote.round, vote.vector, timeout, task_digest, **readiness
             )
         except api.AlreadyVotedError:
             _logger.warning(

@@ -1,6 +1,8 @@
 """Trains and votes during the visits of a phone, from the labels that the phone has archived."""
 
-from collections.abc import Callable
+import itertools
+import logging
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -10,16 +12,24 @@ from tallynet.errors import OperatorError
 from tallynet.learning.checkpoint import CheckpointHeader, restore_checkpoint, save_checkpoint
 from tallynet.learning.checkpoint_store import ChainMismatchError
 from tallynet.learning.learner import Array, Learner, LostRound, RoundLabels, ScheduledLearner
-from tallynet.learning.learner_calls import adapt_learner, wrap_learner_errors
+from tallynet.learning.learner_calls import wrap_learner_errors
 from tallynet.learning.task import BaseTask
 from tallynet.learning.task_check import check_task
+from tallynet.learning.task_tracker import TaskTracker, UnusableTaskError
 from tallynet.phone.label_archive import LabelArchive
+from tallynet.protocol.genesis import Settings
 from tallynet.runtime.directory import read_genesis
 from tallynet.tally.vector import ABSTAIN
+from tallynet.voter_protocol.statements import Task
+
+_logger = logging.getLogger(__name__)
 
 
 class VisitingLearner(LabelArchive):
-    """The caller holds the lock of `checkpoint_path`. It abstains on the probes of a bridge."""
+    """The caller holds the lock of `checkpoint_path`. It abstains on the probes of a bridge.
+
+    A round whose task it does not have counts as one without labels.
+    """
 
     def __init__(
         self,
@@ -31,17 +41,24 @@ class VisitingLearner(LabelArchive):
     ) -> None:
         super().__init__(phone_directory)
         genesis = read_genesis(phone_directory)
-        check_task(task, settings := genesis.settings)
-        self._learner, self._task, self._checkpoint_path = learner, task, checkpoint_path
+        self._learner, self._checkpoint_path = learner, checkpoint_path
         self._prepare_vote = prepare_vote
-        self._bridge_probe_count = settings.probe_count - task.probe_count
-        self._steps = adapt_learner(learner, task, checkpoint_path.exists())
+        self._tasks = TaskTracker(learner, task, checkpoint_path)
+        self.accepts_task_files = self._tasks.can_migrate
+        self._first_task_digest = genesis.settings.task_digest
+        self._open_task, self._minimum_label_votes = genesis.settings.task, 1
         digest = genesis.compute_digest().hex()
-        if not checkpoint_path.exists():
-            header = CheckpointHeader(type(learner).__name__, settings.task_digest, digest, 0)
+        header = CheckpointHeader(type(learner).__name__, task.compute_digest(), digest, 0)
+        if checkpoint_path.exists():
+            header = restore_checkpoint(
+                checkpoint_path, learner, self._tasks.adopt_checkpoint_task()
+            )
+        elif task.has_digest(self._first_task_digest):  # a later task is known only after a visit
+            # An order may have changed the minimum, so `compute_vote` checks that.
+            check_task(
+                task, replace(genesis.settings, minimum_label_votes=task.minimum_label_votes)
+            )
             save_checkpoint(checkpoint_path, learner, header)
-        else:
-            header = restore_checkpoint(checkpoint_path, learner, settings.task_digest)
         if header.network_digest != digest:
             raise OperatorError(
                 f"checkpoint {checkpoint_path} belongs to network {header.network_digest}; "
@@ -53,39 +70,94 @@ class VisitingLearner(LabelArchive):
     def completed_round(self) -> int:
         return self._header.round
 
+    def has_task(self, task: Task) -> bool:
+        return self._tasks.has_task(task.task_digest)
+
+    def accept_task_file(self, task: Task, content: bytes) -> None:
+        try:
+            self._tasks.add_file(task.task_digest, content)
+        except UnusableTaskError as error:
+            _logger.warning("the network has published a task, but %s", error)
+
+    def select_task(self, task: Task, minimum_label_votes: int) -> bool:
+        self._open_task, self._minimum_label_votes = task, minimum_label_votes
+        if not self.has_task(task):
+            self._check_open_task()
+        return True
+
     def compute_vote(self, round_number: int) -> Array:
         if self.completed_round >= round_number:
             raise self._describe_mismatch("is not final on this phone")
         self.learn_new_rounds()
+        self._enter_round(round_number, self._open_task.task_digest)
+        self._check_open_task()
         previous = self._read_round(round_number - 1) if round_number > 1 else None
         with wrap_learner_errors(self._learner, "predict_vote", round_number):
             self._prepare_vote()
-            vote = self._steps.create_vote(previous)
-        # A `ScheduledLearner` may record what it has voted.
-        save_checkpoint(self._checkpoint_path, self._learner, self._header)
-        return np.concatenate([vote, np.full(self._bridge_probe_count, ABSTAIN)])
+            vote = self._tasks.steps.create_vote(previous)
+        self._save_checkpoint()  # a `ScheduledLearner` may record what it has voted
+        return np.concatenate([vote, np.full(self._open_task.probe_count - len(vote), ABSTAIN)])
 
     def learn_new_rounds(self) -> None:
-        """Distill the archived rounds after the checkpoint's, all at once."""
+        """Distill the archived rounds after the checkpoint's, those of one task at once."""
         completed = self.read_labels(self.completed_round)
         if completed and self._header.decision_hash not in (None, completed.decision_hash):
             raise self._describe_mismatch("has another decision on this phone")
-        last = self.read_labels(self.find_last_round())
-        if last is None or last.round_number <= self.completed_round:
-            return
-        previous = self._read_round(self.completed_round) if self.completed_round else None
-        numbers = range(self.completed_round + 1, last.round_number + 1)
+        digests = {
+            number: digest
+            for number in range(self.completed_round + 1, self.find_last_round() + 1)
+            if (digest := self._read_task_digest(number)) is not None
+        }
+        for digest, group in itertools.groupby(digests, digests.__getitem__):
+            if self._tasks.has_task(digest):
+                numbers = list(group)
+                self._enter_round(numbers[0], digest)
+                self._learn_rounds(range(self.completed_round + 1, numbers[-1] + 1))
+
+    def _enter_round(self, round_number: int, task_digest: str) -> None:
+        """Give the learner the task of that round. It may be the first one of that task."""
+        is_first = self._read_task_digest(round_number - 1) not in (None, task_digest)
+        if is_first or not self._tasks.task.has_digest(task_digest):
+            self._tasks.change_task(task_digest, round_number if is_first else None)
+            self._header = replace(self._header, round=round_number - 1, decision_hash=None)
+        self._header = replace(self._header, task_digest=task_digest)
+
+    def _learn_rounds(self, numbers: Sequence[int]) -> None:
+        previous = self._read_round(numbers[0] - 1) if numbers[0] > 1 else None
         with wrap_learner_errors(self._learner, "distill_labels", numbers[-1], (OperatorError,)):
-            self._steps.learn_rounds(previous, map(self._read_round, numbers))
-        header = replace(self._header, round=numbers[-1], decision_hash=last.decision_hash)
-        save_checkpoint(self._checkpoint_path, self._learner, header)
-        self._header = header
+            self._tasks.steps.learn_rounds(previous, map(self._read_round, numbers))
+        last = self.read_labels(numbers[-1])
+        assert last is not None
+        self._header = replace(self._header, round=numbers[-1], decision_hash=last.decision_hash)
+        self._save_checkpoint()
+
+    def _save_checkpoint(self) -> None:
+        save_checkpoint(self._checkpoint_path, self._learner, self._header)
+        self._tasks.delete_older_files(self._header.task_digest)
+
+    def _check_open_task(self) -> None:
+        """The certificate of a task does not have the number of its averaged probes."""
+        task, own = self._open_task, self._tasks.task
+        averaged_count = min(own.create_settings().averaged_probe_count, task.probe_count)
+        settings = Settings(
+            probe_count=task.probe_count,
+            class_count=task.class_count,
+            averaged_probe_count=averaged_count,
+            task_digest=task.task_digest,
+            minimum_label_votes=self._minimum_label_votes,
+        )
+        check_task(own, settings)
+
+    def _read_task_digest(self, round_number: int) -> str | None:
+        if (result := self.read_labels(round_number)) is None:
+            return None
+        return self._first_task_digest if result.task_digest is None else result.task_digest
 
     def _read_round(self, round_number: int) -> RoundLabels:
-        count = self._task.probe_count
-        if (result := self.read_labels(round_number)) is None:
-            labels = np.full(count, ABSTAIN, np.int32)
-            return LostRound(round_number, labels, labels.astype(np.int8))
+        task, result = self._tasks.task, self.read_labels(round_number)
+        count = task.probe_count
+        if result is None or not task.has_digest(self._read_task_digest(round_number) or ""):
+            return LostRound.create_empty(round_number, count)
         if (exponents := result.count_exponents) is None:
             exponents = result.labels.clip(max=0).astype(np.int8)
         return RoundLabels(round_number, result.labels[:count], exponents[:count])

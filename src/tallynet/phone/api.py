@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import math
 import time
 import urllib.parse
@@ -10,7 +11,8 @@ from functools import partial
 from typing import TypeVar
 
 import msgspec
-from msgspec.structs import replace
+import numpy as np
+from msgspec.structs import asdict, replace
 
 from tallynet.phone.hosts import EventLoopHost
 from tallynet.phone.interface import FinalLabels, RefusedError
@@ -25,8 +27,11 @@ from tallynet.phone.reads import (
 from tallynet.phone.running_phone import RunningPhone
 from tallynet.phone.session import Session
 from tallynet.phone.status import adapt_status, build_offline_status
+from tallynet.phone.task_files import read_task_part
+from tallynet.protocol.genesis import MAXIMUM_TASK_FILE_BYTES, Settings
 from tallynet.protocol.interface import Cause, VoteResult, VoteState
 from tallynet.protocol.records.registry import build_registry
+from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
     MESSAGEPACK_TYPE,
@@ -39,11 +44,21 @@ from tallynet.runtime.api.diagnosis import attach_diagnosis, explain_status
 from tallynet.runtime.api.endpoints import Endpoint
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.openapi import build_openapi_document
-from tallynet.runtime.api.parameters import parse_path_number, parse_row_range, parse_timeout
+from tallynet.runtime.api.parameters import (
+    parse_digest,
+    parse_path_number,
+    parse_query_size,
+    parse_row_range,
+    parse_timeout,
+)
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.api.routes import MINIMUM_FETCH_SECONDS
 from tallynet.runtime.api.status import build_peer_status
-from tallynet.runtime.api.votes import DEFAULT_VOTE_TIMEOUT_SECONDS, build_vote_response, read_vote
+from tallynet.runtime.api.votes import (
+    DEFAULT_VOTE_TIMEOUT_SECONDS,
+    SubmittedVote,
+    build_vote_response,
+)
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.logs import log_info
 from tallynet.tally.vector import serialize_vector
@@ -86,6 +101,8 @@ class PhoneRoutes:
             Route(Endpoint.GET_DECISION, self._get_decision),
             Route(Endpoint.GET_SETTINGS, self._pass_request),
             Route(Endpoint.GET_VERSIONS, self._pass_request),
+            Route(Endpoint.GET_TASK_FILE, self._get_task_part),
+            Route(Endpoint.PUT_TASK_FILE, self._refuse_order),
             Route(Endpoint.GET_MEMBERS, self._pass_round_view),
             Route(Endpoint.GET_ATTENDANCE, self._pass_round_view),
             Route(Endpoint.GET_GENESIS, self._get_genesis),
@@ -125,8 +142,20 @@ class PhoneRoutes:
         phone, host = self._phone, self._host
         return phone if phone and host and phone.is_ready and not host.failure.done() else None
 
+    @property
+    def _has_new_task(self) -> bool:
+        return self._phone is not None and self._phone.open_task != self._settings.task
+
+    @property
+    def _open_settings(self) -> Settings:
+        """The task of the open round, in the form that the checks of a vote take."""
+        return Settings(**asdict(self._phone.open_task if self._phone else self._settings.task))
+
     def _describe_status(self) -> PeerStatus:
         status = self._status
+        if self._phone is not None and self._has_new_task:  # `status` can be older than its task
+            task = asdict(self._phone.open_task)
+            status = replace(status, key_sequence=max(1, status.key_sequence), **task)
         if (phone := self._phone) is None:
             cause, reason = self._obstacle
             status = replace(
@@ -221,13 +250,20 @@ class PhoneRoutes:
     async def _put_vote(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         timeout_seconds = parse_timeout(request, DEFAULT_VOTE_TIMEOUT_SECONDS)
-        vote = await read_vote(request, self._settings)
+        submitted = SubmittedVote(request, body := await request.read_body())
+        vote = Vote(np.zeros(0, np.int32), hashlib.sha256(body).digest())  # until it is parsed
+        if submitted.task_digest in (None, self._settings.task_digest) and not self._has_new_task:
+            vote = submitted.parse_vote(self._settings)
         pending: VoteResult | None = None  # once this request's vector may have been stored
 
         def submit_vote() -> VoteResult | None:
-            nonlocal pending
+            nonlocal pending, vote
             if (phone := self._ready_phone) is None:
                 return None
+            phone.ready_file_digest = submitted.ready_file_digest
+            # Only the open round needs the vector, and the phone knows the task of no other one.
+            if round_number == phone.last_decided_round + 1 == phone.state.last_final_round + 1:
+                vote = submitted.parse_vote(self._open_settings, self._has_new_task)
             result = VoteResult(VoteState.PENDING)
             with contextlib.suppress(OSError):  # the phone restarts, with or without the vote
                 result = phone.submit_vote(round_number, vote.vector, vote.digest)
@@ -282,12 +318,20 @@ class PhoneRoutes:
         return labels
 
     async def _get_tally(self, request: Request) -> Response:
-        parse_row_range(request, self._settings.probe_count)
+        if not self._has_new_task:  # otherwise only the gateway knows the round's size
+            parse_row_range(request, self._settings.probe_count)
         _, seconds = await self._require_final_round(request)
         read_tally = partial(read_result, _format_target(request))
         return await self._try_servers(
             read_tally, max(seconds, MINIMUM_READ_SECONDS), "unavailable"
         )
+
+    async def _get_task_part(self, request: Request) -> Response:
+        file_digest = parse_digest("file_digest", request.path_parameters["file_digest"])
+        offset = parse_query_size(request, "offset", 0, MAXIMUM_TASK_FILE_BYTES)
+        await self._wait_until_final(0, timeout_seconds := parse_timeout(request))
+        read_part = partial(read_task_part, file_digest, offset)
+        return await self._try_servers(read_part, max(timeout_seconds, MINIMUM_FETCH_SECONDS))
 
     async def _get_decision(self, request: Request) -> Response:
         parse_path_number(request, "height")
@@ -367,6 +411,6 @@ class PhoneRoutes:
 
 
 def _format_target(request: Request) -> str:
-    names = ("start", "stop", "permission", "include_unconfirmed")
+    names = ("start", "stop", "permission", "include_unconfirmed", "round")
     query = urllib.parse.urlencode({n: request.query[n][:512] for n in names if n in request.query})
     return f"{request.path}?{query}"

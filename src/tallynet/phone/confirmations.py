@@ -59,4 +59,6 @@ class Confirmer:
 
     def _sign_confirmation(self, result: Result) -> Signed:
         fields = result.round_number, self._session.state.voter, result.decision_hash
-        return self._session.sign_statement(Confirmation(result.network_id, *fields))
+        return self._session.sign_statement(
+            Confirmation(result.network_id, *fields, self._session.find_ready_file())
+        )

@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike
 
 from tallynet.errors import OperatorError
 from tallynet.tally.vector import CountExponents, Vector
+from tallynet.voter_protocol.statements import Task
 
 logger = logging.getLogger("tallynet.phone")
 
@@ -21,6 +22,7 @@ class FinalLabels(NamedTuple):
     decision_hash: str
     participant_count: int
     registered_count: int
+    task_digest: str | None = None  # of the round; None in the archive of an earlier release
 
 
 class Application:
@@ -28,6 +30,9 @@ class Application:
 
     An exception ends the visit.
     """
+
+    # Whether a visit downloads the file of each published task for which `has_task` is false.
+    accepts_task_files = False
 
     def accept_labels(self, labels: FinalLabels) -> None:
         """Receive the labels of each final round, in the order of rounds."""
@@ -38,6 +43,23 @@ class Application:
         The phone stores the vote before it sends it, and asks for no second one in that round.
         """
         return None
+
+    def has_task(self, task: Task) -> bool:
+        """Return whether it can vote on `task`. The task of the `Phone` needs no true result.
+
+        For an announced task, a true result tells the network that this phone is ready.
+        """
+        return False
+
+    def accept_task_file(self, task: Task, content: bytes) -> None:
+        """Store the verified file of a published task, if the application can use it."""
+
+    def select_task(self, task: Task, minimum_label_votes: int) -> bool:
+        """The open round has `task`, and a label needs at least that many votes.
+
+        Return whether to call `compute_vote`. That fails with `wrong_task` for an unknown task.
+        """
+        return True
 
     def discard_rounds(self, first_round: int) -> None:
         """The operator has recovered the network: the labels from `first_round` on are void."""

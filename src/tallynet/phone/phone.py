@@ -10,9 +10,10 @@ from tallynet.phone.hosts import BlockingHost
 from tallynet.phone.interface import Application, Outcome, VisitReport
 from tallynet.phone.platform import ServerError
 from tallynet.phone.session import Session
+from tallynet.phone.task_files import TaskDownloads
 from tallynet.phone.visit import Visit
 from tallynet.runtime.files import lock_exclusively
-from tallynet.voter_protocol.statements import Task
+from tallynet.voter_protocol.statements import Task, TaskFile
 
 DEFAULT_TIMEOUT_SECONDS = 120.0
 
@@ -41,6 +42,10 @@ class Phone:
         if backlog is not None and backlog < 1:
             raise ValueError(f"backlog is {backlog}; expected at least 1")
         deadline, self._hints.last_url = time.monotonic() + timeout, None
+
+        def has_task(file: TaskFile) -> bool:
+            return file.task == self.task or application.has_task(file.task)
+
         # It is the lock of `peer run`, so that a directory never has two voters at once.
         with (
             lock_exclusively(self.directory, f"{self.directory} is in use by a visit or a peer"),
@@ -51,6 +56,8 @@ class Phone:
             except ServerError as error:
                 return VisitReport(Outcome.TIMED_OUT, 1, {"the servers": error.message})
             failover = Failover(host, self._hints, deadline - time.monotonic())
-            session = Session(state, shipped_list, key, application, failover, host)
-            outcome = host.run_coroutine(Visit(session, ticket, task, backlog).run_steps())
+            session = Session(state, shipped_list, key, application, failover, host, has_task)
+            downloads = TaskDownloads(self._files.state_path.parent)
+            visit = Visit(session, ticket, task, backlog, downloads=downloads)
+            outcome = host.run_coroutine(visit.run_steps())
         return VisitReport(outcome, state.last_final_round + 1, failover.failures)

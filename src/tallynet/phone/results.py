@@ -67,7 +67,9 @@ async def fetch_old_labels(
 
 def describe_labels(result: Result, labels: Labels) -> FinalLabels:
     counts = result.participant_count, result.registered_count
-    return FinalLabels(result.round_number, *labels, result.decision_hash.hex(), *counts)
+    return FinalLabels(
+        result.round_number, *labels, result.decision_hash.hex(), *counts, result.task.task_digest
+    )
 
 
 async def _verify_held_result(session: Session, url: str, status: Status) -> None:

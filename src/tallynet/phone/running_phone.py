@@ -28,7 +28,7 @@ from tallynet.tally.labels import Labels
 from tallynet.tally.vector import Vector, compute_vector_digest
 from tallynet.voter_protocol.bodies import Status
 from tallynet.voter_protocol.codec import PayloadCodec
-from tallynet.voter_protocol.statements import matches_vote_digest
+from tallynet.voter_protocol.statements import Task, TaskFile, matches_vote_digest
 
 MAX_BACKOFF_SECONDS = 4.0  # its application is waiting
 RETRY_DELAY_SECONDS = 2.0  # after a visit that has not registered the phone, or was refused
@@ -52,6 +52,7 @@ class RunningPhone:
         self.refusal: RefusedError | None = None  # of the last visit
         self.is_enrolling = False  # according to the last visit
         self.lost_label_rounds: set[int] = set()
+        self.ready_file_digest: bytes | None = None  # the application's last report
         self._platform = platform
         self._credentials = credentials
         self._labels = labels
@@ -74,6 +75,12 @@ class RunningPhone:
             self._was_ready = state.is_confirmed or state.decided_result is None
         is_excluded = self.refusal is not None or state.contradiction is not None
         return self._was_ready and state.is_registered and not is_excluded
+
+    @property
+    def open_task(self) -> Task:
+        """That of the round after the last final one."""
+        reported = self._status and self._status.task  # a recovery can discard the certificate
+        return self.state.open_task or reported or self._credentials.task
 
     @property
     def last_decided_round(self) -> int:
@@ -157,7 +164,12 @@ class RunningPhone:
     def _create_session(self, timeout_seconds: float) -> Session:
         failover = Failover(self._platform, self.hints, timeout_seconds, MAX_BACKOFF_SECONDS)
         key, _, shipped_list, _ = self._credentials
-        return Session(self.state, shipped_list, key, self._labels, failover, self._platform)
+        return Session(
+            self.state, shipped_list, key, self._labels, failover, self._platform, self._has_task
+        )
+
+    def _has_task(self, file: TaskFile) -> bool:
+        return file.file_digest == self.ready_file_digest
 
     def _classify_other_vector(self, round_number: int, digest: bytes) -> VoteState:
         """A recovery can count a vector that a lost or old disk has sent, so that stays pending."""
@@ -175,7 +187,7 @@ class RunningPhone:
         return VoteState.PENDING if is_sent else VoteState.ALREADY_VOTED
 
     def _store_vote(self, vector: Vector, digest: bytes) -> StoredVote:
-        task = self._credentials.task
+        task = self.open_task
         vote = StoredVote(task, PayloadCodec(task).encode_payload(Labels(vector)))
         if (old := self.state.vote) is not None and (old_digest := self._get_vote_digest()):
             vote.receipt, vote.displaced_digests = old.receipt, (*old.displaced_digests, old_digest)
@@ -277,15 +289,16 @@ class RunningPhone:
         self._is_visiting = True
         while self._is_visit_due:
             self._is_visit_due, outcome = False, None
-            _, ticket, _, task = self._credentials
+            ticket = self._credentials.ticket
             visit = Visit(
                 self._create_session(math.inf),
                 ticket,
-                task,
+                self._credentials.task,
                 backlog=1,
                 status=self._find_current_status(),
                 accept_status=self._accept_status,
                 verifies_chain=True,
+                asks_for_votes=False,
             )
             try:
                 outcome, self.refusal = await visit.run_steps(), None

@@ -24,7 +24,7 @@ from tallynet.voter_protocol.certificates import (
 )
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.keys import SigningKey
-from tallynet.voter_protocol.statements import ServerList, ServerStatement, Statement
+from tallynet.voter_protocol.statements import ServerList, ServerStatement, Statement, TaskFile
 
 SERVER_ERRORS = (ServerError, FormatError, VerificationError)
 
@@ -52,12 +52,18 @@ class Session:
     application: Application
     failover: Failover
     platform: Platform
+    has_task: Callable[[TaskFile], bool] = lambda _: False
 
     def save_state(self) -> None:
         self.platform.write_state(self.state)
 
     def sign_statement(self, statement: Statement | bytes) -> Signed:
         return Signed.sign_statement(statement, self.state.voter, self.key)
+
+    def find_ready_file(self) -> bytes | None:
+        """Return the digest of the announced task's file, if the application has that task."""
+        file = self.state.announced_task
+        return file.file_digest if file and self.has_task(file) else None
 
     def list_urls(self) -> list[str]:
         return [server.url for server in self._get_address_list().servers]

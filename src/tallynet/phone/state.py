@@ -22,6 +22,7 @@ from tallynet.voter_protocol.statements import (
     Result,
     ServerList,
     Task,
+    TaskFile,
     decode_statement,
 )
 
@@ -119,6 +120,19 @@ class PhoneState(Struct, kw_only=True):
     # The round and the decision hash of the last result that the phone has stored as a peer.
     imported_result: tuple[int, bytes] | None = None
     imported_vote: SavedSlices | None = None  # that it has saved as a peer, in its open round
+
+    @property
+    def open_task(self) -> Task | None:
+        """That of the round after `last_final_round`, if the phone has a certificate of it."""
+        if self.final_result is None:
+            return None
+        result = self.final_result.statement
+        return result.task if result.next_task is None else result.next_task.task
+
+    @property
+    def announced_task(self) -> TaskFile | None:
+        held = self.decided_result or self.final_result
+        return None if held is None else held.statement.announced_task
 
     def adopt_imported_vote(self, task: Task) -> None:
         """Call it once the phone has the newest result. The vote is then sent again."""

@@ -10,13 +10,14 @@ from tallynet.phone.platform import ServerError
 from tallynet.phone.results import describe_labels, fetch_state
 from tallynet.phone.session import SERVER_ERRORS, Session, log_failure
 from tallynet.phone.state import StoredVote, decode_result
+from tallynet.phone.task_files import TaskDownloads
 from tallynet.phone.votes import VoteUploader
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import ClassRangeError, check_class_range
 from tallynet.voter_protocol.bodies import Body, Status
 from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.codec import PayloadCodec
-from tallynet.voter_protocol.statements import Task
+from tallynet.voter_protocol.statements import Task, TaskFile
 
 
 class Visit:
@@ -29,6 +30,8 @@ class Visit:
         status: Status | None = None,
         accept_status: Callable[[Status], None] = lambda _: None,
         verifies_chain: bool = False,
+        downloads: TaskDownloads | None = None,
+        asks_for_votes: bool = True,
     ) -> None:
         """`status` saves the first request, if a server has just sent it and it has nothing new.
 
@@ -39,7 +42,8 @@ class Visit:
         self._ticket, self._task, self._backlog = ticket, task, backlog
         self._status, self._accept_status = status, accept_status
         self._verifies_chain = verifies_chain
-        self._confirmer = Confirmer(session)
+        self._confirmer, self._asks_for_votes = Confirmer(session), asks_for_votes
+        self._downloads = downloads if session.application.accepts_task_files else None
 
     async def run_steps(self) -> Outcome:
         self._deliver_labels()
@@ -50,6 +54,7 @@ class Visit:
     async def _visit_server(self, url: str) -> Outcome:
         state = self._state
         is_enrolling = not (state.is_registered or await self._send_ticket(url))
+        outcome = Outcome.CONFIRMED
         try:
             status, self._status = self._status, None
             status = status or await self._fetch_results(url)
@@ -59,8 +64,8 @@ class Visit:
                 return await self._report_contradiction(state.contradiction)
             if state.decided_result is None:
                 await self._check_final_receipt(url)
-                return await self._submit_vote(url, status)
-            if not state.is_confirmed:
+                outcome = await self._submit_vote(url, status)
+            elif not state.is_confirmed:
                 await self._confirmer.confirm_result(url, state.decided_result.certificate)
         except ServerError as error:
             if error.code == "not_registered" and (
@@ -68,7 +73,19 @@ class Visit:
             ):
                 return Outcome.ENROLLING
             raise
-        return Outcome.CONFIRMED
+        await self._prepare_announced_task(url)
+        return outcome
+
+    async def _prepare_announced_task(self, url: str) -> None:
+        """The visit is complete without it, so the next one continues after a failure."""
+        try:
+            await self._fetch_task_file(url, self._state.announced_task)
+        except SERVER_ERRORS as error:
+            log_failure(url, error)
+
+    async def _fetch_task_file(self, url: str, file: TaskFile | None) -> None:
+        if self._downloads and file and file.file_size and not self._session.has_task(file):
+            await self._downloads.deliver_file(self._session, url, file)
 
     async def _send_ticket(self, url: str) -> bool:
         """Return whether the phone is registered."""
@@ -84,11 +101,17 @@ class Visit:
     async def _fetch_results(self, url: str) -> Status:
         state = self._state
         while True:
+            await self._fetch_next_task(url)
             status = await fetch_state(self._session, url, self._backlog, self._verifies_chain)
             self._deliver_labels()
             is_current = status.last_decided_round <= state.last_final_round
             if is_current or state.decided_result or state.contradiction:
                 return status
+
+    async def _fetch_next_task(self, url: str) -> None:
+        """The application gets each task before the labels or the vote of its first round."""
+        if (held := self._state.final_result) is not None:
+            await self._fetch_task_file(url, held.statement.next_task)
 
     def _deliver_labels(self) -> None:
         if self._state.has_undelivered_labels and (held := self._state.final_result):
@@ -116,6 +139,7 @@ class Visit:
             log_failure(url, error)
 
     async def _submit_vote(self, url: str, status: Status) -> Outcome:
+        await self._fetch_next_task(url)
         if (vote := self._state.vote or self._store_new_vote(status)) is None:
             return Outcome.NOT_VOTED
         is_retry, vote.is_sent = vote.is_sent, True
@@ -125,9 +149,14 @@ class Visit:
         return Outcome.VOTED if is_own else Outcome.VOTED_EARLIER
 
     def _store_new_vote(self, status: Status) -> StoredVote | None:
-        if status.task != (task := self._task):
-            raise ServerError("wrong_task", f"the round has {status.task}; expected {task}")
-        values = self._session.application.compute_vote(self._state.last_final_round + 1)
+        application, task = self._session.application, self._state.open_task or status.task
+        minimum = self._state.server_list.minimum_label_votes
+        if not (self._asks_for_votes and application.select_task(task, minimum)):
+            return None
+        if status.task != task or not (task == self._task or application.has_task(task)):
+            expected = self._task if status.task == task else task
+            raise ServerError("wrong_task", f"the round has {status.task}; expected {expected}")
+        values = application.compute_vote(self._state.last_final_round + 1)
         if values is None:
             return None
         if len(vector := convert_vote(values)) != task.probe_count:

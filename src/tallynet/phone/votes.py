@@ -39,7 +39,12 @@ class VoteUploader:
         self._content = PayloadCodec(vote.task).decode_payload(vote.payload)
         state, digest = session.state, compute_vector_digest(self._content.vector)
         self._statement = Vote(
-            state.server_list.network_id, state.last_final_round + 1, state.voter, digest, vote.task
+            state.server_list.network_id,
+            state.last_final_round + 1,
+            state.voter,
+            digest,
+            vote.task,
+            session.find_ready_file(),
         )
 
     async def obtain_receipt(self, url: str, attempt: int) -> bool:

@@ -22,17 +22,24 @@ def describe_embedding(weights: State) -> Architecture:
 
 
 class FineTuningKeyboard(Keyboard, abc.ABC):
-    """The rows of its bridge are the differences from `initial_weights["embedding"]`."""
+    """The rows of its bridge are the differences from the initial `embedding`."""
 
     def __init__(
-        self, task: KeyboardTask, text_path: str | Path, initial_weights: State, requires_text: bool
+        self, task: KeyboardTask, text_path: str | Path, *, requires_text: bool = True
     ) -> None:
-        self._initial_weights = initial_weights
-        self.merged_changes = np.zeros_like(initial_weights["embedding"])
+        self._set_task(task)
         # Fine-tuned on the present text: from the initial weights, and from the merged ones.
         self._local_weights: State | None = None
         self._merged_weights: State | None = None
         super().__init__(task, text_path, requires_text=requires_text)
+
+    def _set_task(self, task: KeyboardTask) -> None:
+        """The merged rows are differences from the old task's weights, so they do not apply."""
+        self._initial_weights = self._create_initial_weights(task)
+        self.task, self.merged_changes = task, np.zeros_like(self._initial_weights["embedding"])
+
+    @abc.abstractmethod
+    def _create_initial_weights(self, task: KeyboardTask) -> State: ...
 
     @abc.abstractmethod
     def _fine_tune(self, weights: State) -> State:

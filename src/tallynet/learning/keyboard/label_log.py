@@ -1,6 +1,6 @@
 """Everything that the fleet has elected, with the round that elected it."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -11,9 +11,11 @@ from tallynet.learning.keyboard.probes import Labels, Probes
 from tallynet.learning.keyboard.schedule import MAXIMUM_ORDER
 from tallynet.learning.keyboard.spelling import PrefixTrie
 from tallynet.learning.keyboard.task import KeyboardTask
+from tallynet.learning.keyboard.tokens import ABSENT
 from tallynet.learning.learner import Array, LostRound, RoundLabels, State
 from tallynet.learning.sparse_counts import SparseCounts, append_words
 
+_DROPPED = -2
 _PREFIX_END = "\uffff"
 _VOTES_PER_MINIMUM = 7 / 6  # the mean count of a label with exponent 0, if the minimum is 3
 
@@ -121,6 +123,21 @@ class LabelLog(NamedTuple):
             np.array(trie.round),
             np.frombuffer(_PREFIX_END.join([*trie.prefixes, ""]).encode(), np.uint8),
         )
+
+    def convert_words(self, old_words: Sequence[str], new_words: Sequence[str]) -> "LabelLog":
+        """Return the labels whose word and whole context are in `new_words`, with its classes."""
+        new_classes = {word: index for index, word in enumerate(new_words)}
+        # `ABSENT` is -1, and so selects the last element.
+        mapping = np.array([*(new_classes.get(word, _DROPPED) for word in old_words), ABSENT])
+        contexts, words = (mapping[column].astype(np.int32) for column in self[:2])
+        is_kept = (contexts != _DROPPED).all(axis=1) & (words != _DROPPED)
+        exponents, rounds = self.exponents[is_kept], self.rounds[is_kept]
+        return LabelLog(contexts[is_kept], words[is_kept], exponents, rounds, *self[4:])
+
+    def restart_trie(self, first_round: int | None) -> "LabelLog":
+        """The trie starts again in the first round of a task. Without that round, it is unknown."""
+        prefixes = np.frombuffer(_PREFIX_END.encode() if first_round else b"", np.uint8)
+        return self._replace(trie_round=np.array(first_round or 0), trie_prefixes=prefixes)
 
     def select_labels(self, last_round: int) -> Labels:
         """Return each label up to `last_round` once, with its highest count, sorted by key."""

@@ -19,7 +19,7 @@ from tallynet.learning.keyboard.predictor import (
     WordFrequencies,
 )
 from tallynet.learning.keyboard.private_text import PrivateText, read_private_text
-from tallynet.learning.keyboard.task import KeyboardTask
+from tallynet.learning.keyboard.task import KeyboardTask, decode_task
 from tallynet.learning.keyboard.tokens import Text, encode_lines, split_tokens
 from tallynet.learning.learner import Array, RoundLabels, State, batch_rounds
 from tallynet.learning.text import START_CLASS, TextWatcher, read_lines
@@ -59,7 +59,7 @@ class _Model(NamedTuple):
 
 
 class Keyboard:
-    """A `ScheduledLearner`. Without `language_model` it is the count model.
+    """A `ScheduledLearner` and a `MigratingLearner`; without `language_model`, the count model.
 
     It reads `text_path` again whenever that file has changed. After each round it compares the new
     model, the current one and one without labels on its held-out text, and keeps the best.
@@ -83,7 +83,8 @@ class Keyboard:
         self._held_out_rule = HeldOutRule()
         # What the next votes report. It is stored, so that a vote never waits for an assessment.
         self._accuracy: list[float] = []
-        self._watcher = TextWatcher(Path(text_path), self._load_text, requires_text)
+        self._text_path = Path(text_path)
+        self._watcher = TextWatcher(self._text_path, self._load_text, requires_text)
 
     @property
     def label_round(self) -> int:
@@ -107,8 +108,34 @@ class Keyboard:
         self._prepare_training_text()
         if self._models and not self._watcher.is_readable:
             return  # a comparison needs the text; the next candidate gets these labels from the log
-        candidate = self._train_model(last_round)._replace(spelling_round=last_round)
-        stored = self._get_current_model()
+        self._select_model(self._train_model(last_round)._replace(spelling_round=last_round))
+
+    def decode_task(self, content: bytes) -> KeyboardTask:
+        task = decode_task(content, self.task.tokenizer)
+        if self._language_model is not None and task.words != self.task.words:
+            raise ValueError("it has another vocabulary than the keyboard's language model")
+        return task
+
+    def change_task(self, task: KeyboardTask, first_round: int | None) -> None:
+        """It keeps the labels whose words remain, the elected words, and the held-out messages."""
+        self._log = self._log.restart_trie(first_round)
+        if task.compute_digest() == self.task.compute_digest():
+            return
+        self._log = self._log.convert_words(self.task.words, task.words)
+        previous_models, self._models = self._models, []  # their weights are of the old classes
+        self._set_task(task)
+        self._watcher = TextWatcher(self._text_path, self._load_text, requires_text=False)
+        for model in previous_models[:1]:
+            self._prepare_training_text()
+            converted = self._train_model(model.label_round)
+            self._select_model(converted._replace(spelling_round=model.spelling_round))
+
+    def _set_task(self, task: KeyboardTask) -> None:
+        self.task = task
+
+    def _select_model(self, candidate: _Model) -> None:
+        """Make the best of `candidate`, the current model and the baseline the current one."""
+        stored, last_round = self._get_current_model(), candidate.spelling_round
         options = [*map(self._assess_model, (candidate, stored)), self._assess_baseline()]
         # Without held-out text every perplexity is NaN, and `min` returns the candidate.
         best, best_metrics = min(options, key=lambda option: option[1].perplexity)

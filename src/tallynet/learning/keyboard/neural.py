@@ -1,7 +1,5 @@
 """The keyboard whose base has small embeddings, which it trains in NumPy from random values."""
 
-from pathlib import Path
-
 import numpy as np
 
 from tallynet.learning.bridge import Bridge
@@ -48,10 +46,8 @@ class _EmbeddingModel(WordFrequencies):
 
 
 class NeuralKeyboard(FineTuningKeyboard):
-    def __init__(
-        self, task: KeyboardTask, text_path: str | Path, *, requires_text: bool = True
-    ) -> None:
-        super().__init__(task, text_path, _create_weights(task.class_count), requires_text)
+    def _create_initial_weights(self, task: KeyboardTask) -> State:
+        return _create_weights(task.class_count)
 
     def _fine_tune(self, weights: State) -> State:
         class_count, tokens = self.task.class_count, self._get_training_classes()

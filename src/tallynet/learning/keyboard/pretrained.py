@@ -2,7 +2,6 @@
 
 import logging
 import warnings
-from pathlib import Path
 from typing import NamedTuple
 
 import torch
@@ -45,12 +44,9 @@ class DistilledNetwork(NamedTuple):
 class PretrainedKeyboard(FineTuningKeyboard):
     """Its base is the task's network."""
 
-    def __init__(
-        self, task: KeyboardTask, text_path: str | Path, *, requires_text: bool = True
-    ) -> None:
-        if not task.weights:
-            raise OperatorError("the task has no pretrained network; build it with --pretrain")
-        super().__init__(task, text_path, task.weights, requires_text)
+    def decode_task(self, content: bytes) -> KeyboardTask:
+        self._create_initial_weights(task := super().decode_task(content))
+        return task
 
     def distill_network(
         self, report_progress: ProgressCallback = lambda *_: None
@@ -69,6 +65,11 @@ class PretrainedKeyboard(FineTuningKeyboard):
         )
         weights = local if metrics.perplexity > local_metrics.perplexity else distilled
         return DistilledNetwork(weights, weights is not local, local_metrics, metrics)
+
+    def _create_initial_weights(self, task: KeyboardTask) -> State:
+        if not task.weights:
+            raise OperatorError("the task has no pretrained network; build it with --pretrain")
+        return task.weights
 
     def _create_base(self, weights: State) -> LanguageModel:
         return NetworkModel(weights) if weights else super()._create_base(weights)

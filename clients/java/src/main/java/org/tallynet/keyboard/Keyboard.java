@@ -25,12 +25,12 @@ import java.util.zip.GZIPOutputStream;
  * <p>docs/keyboard-format.md specifies what it computes. It is not thread-safe.
  */
 public final class Keyboard {
-    private static final int STATE_VERSION = 1;
+    private static final int STATE_VERSION = 2;
     private static final int MINIMUM_HELD_OUT_TOKEN_COUNT = 50;
     private static final int MAXIMUM_HELD_OUT_TOKEN_COUNT = 2000;
     private static final int MAXIMUM_EXPONENT = 30;
 
-    private final KeyboardTask task;
+    private KeyboardTask task;
     private final WordSegmenter segmenter;
     private LabelTable labelTable;
     private final HeldOutRule heldOutRule = new HeldOutRule();
@@ -55,6 +55,24 @@ public final class Keyboard {
      */
     public static Keyboard decodeState(KeyboardTask task, WordSegmenter segmenter, byte[] state)
             throws IOException {
+        DataInputStream input = openState(state);
+        String digest = input.readUTF();
+        if (!digest.equals(task.getDigest())) {
+            throw new IOException(
+                    "state has task digest " + digest + "; expected " + task.getDigest());
+        }
+        Keyboard keyboard = new Keyboard(task, segmenter);
+        keyboard.heldOutRule.readState(input);
+        keyboard.labelTable.readState(input);
+        return keyboard;
+    }
+
+    /** Returns the digest of the task that {@link #decodeState} needs for {@code state}. */
+    public static String readTaskDigest(byte[] state) throws IOException {
+        return openState(state).readUTF();
+    }
+
+    private static DataInputStream openState(byte[] state) throws IOException {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         try (GZIPInputStream stream = new GZIPInputStream(new ByteArrayInputStream(state))) {
             byte[] buffer = new byte[1 << 16]; // reading to the end checks the CRC
@@ -66,15 +84,7 @@ public final class Keyboard {
         if (version != STATE_VERSION) {
             throw new IOException("state has version " + version + "; expected " + STATE_VERSION);
         }
-        String digest = input.readUTF();
-        if (!digest.equals(task.getDigest())) {
-            throw new IOException(
-                    "state has task digest " + digest + "; expected " + task.getDigest());
-        }
-        Keyboard keyboard = new Keyboard(task, segmenter);
-        keyboard.heldOutRule.readState(input);
-        keyboard.labelTable.readState(input);
-        return keyboard;
+        return input;
     }
 
     /**
@@ -92,6 +102,25 @@ public final class Keyboard {
             throw new UncheckedIOException(error);
         }
         return state.toByteArray();
+    }
+
+    public KeyboardTask getTask() {
+        return task;
+    }
+
+    /**
+     * Continues with {@code next}, which the last learned round did not have. It keeps the elected
+     * words, and the labels whose word and context remain. Call {@link #setMessages} afterwards.
+     */
+    public void changeTask(KeyboardTask next) {
+        labelTable = labelTable.convertToTask(next);
+        task = next;
+        setMessages(Collections.emptyList());
+    }
+
+    /** Passes over a final round of another task. */
+    public void skipRound(int round) {
+        labelTable.skipRound(Math.max(round, getLastRound()));
     }
 
     /** Replaces the private text. The oldest message comes first. */

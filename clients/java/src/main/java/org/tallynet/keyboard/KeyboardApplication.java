@@ -5,21 +5,25 @@ import java.io.IOException;
 import org.tallynet.voter.Application;
 import org.tallynet.voter.DurableFile;
 import org.tallynet.voter.Labels;
+import org.tallynet.voter.Task;
 
 /** Connects a {@link Keyboard} to the visits of a phone, and stores it in {@code directory}. */
 public abstract class KeyboardApplication implements Application {
     private static final String STATE_NAME = "keyboard";
 
     private final File directory;
-    private final KeyboardTask task;
-    private final int probeCount;
+    private final KeyboardTask shippedTask;
+    private final TaskStore tasks;
+    private KeyboardTask openTask;
+    private int probeCount; // of the open round
     private Keyboard keyboard; // null unless it equals the stored state
 
-    /** {@code probeCount} is that of the network. */
-    protected KeyboardApplication(File directory, KeyboardTask task, int probeCount) {
+    /** The keyboard begins with {@code task}, and follows the network to each published one. */
+    protected KeyboardApplication(File directory, KeyboardTask task) {
         this.directory = directory;
-        this.task = task;
-        this.probeCount = probeCount;
+        shippedTask = openTask = task;
+        tasks = new TaskStore(directory, task);
+        probeCount = task.getProbeCount();
     }
 
     /** Returns the user's messages, the oldest first. */
@@ -34,20 +38,43 @@ public abstract class KeyboardApplication implements Application {
 
     @Override
     public void acceptLabels(Labels labels) throws IOException {
-        if (!labels.task.taskDigest.equals(task.getDigest())) {
-            throw new IOException("round " + labels.roundNumber + " has the task digest '"
-                    + labels.task.taskDigest + "'; expected " + task.getDigest());
-        }
         Keyboard changed = takeKeyboard();
         if (labels.roundNumber > changed.getLastRound()) { // a call can be repeated
-            changed.learnRound(labels.roundNumber, labels.classes, labels.countExponents);
+            if (hasTask(labels.task)) {
+                changeTask(changed, tasks.readTask(labels.task.taskDigest));
+                changed.learnRound(labels.roundNumber, labels.classes, labels.countExponents);
+            } else {
+                changed.skipRound(labels.roundNumber);
+            }
         }
         storeKeyboard(changed);
     }
 
     @Override
+    public boolean hasTask(Task task) {
+        return tasks.hasTask(task.taskDigest);
+    }
+
+    @Override
+    public boolean acceptsTaskFiles() {
+        return true;
+    }
+
+    @Override
+    public void acceptTaskFile(Task task, byte[] content) throws IOException {
+        tasks.addFile(task.taskDigest, content);
+    }
+
+    @Override
+    public void selectTask(Task task) throws IOException {
+        openTask = tasks.readTask(task.taskDigest);
+        probeCount = task.probeCount;
+    }
+
+    @Override
     public int[] computeVote(int roundNumber) throws IOException {
         Keyboard changed = takeKeyboard();
+        changeTask(changed, openTask);
         changed.setMessages(readMessages());
         int[] vote = changed.createVote(roundNumber, probeCount);
         storeKeyboard(changed);
@@ -56,7 +83,7 @@ public abstract class KeyboardApplication implements Application {
 
     @Override
     public int getMinimumLabelVotes() {
-        return task.minimumLabelVotes;
+        return openTask.minimumLabelVotes;
     }
 
     @Override
@@ -64,6 +91,14 @@ public abstract class KeyboardApplication implements Application {
         Keyboard changed = takeKeyboard();
         changed.discardRounds(firstRound);
         storeKeyboard(changed);
+    }
+
+    private void changeTask(Keyboard changed, KeyboardTask task) throws IOException {
+        String previousDigest = changed.getTask().getDigest();
+        if (previousDigest.equals(task.getDigest())) return;
+        changed.changeTask(task);
+        writeState(changed);
+        tasks.deleteFile(previousDigest);
     }
 
     /** After an exception, the next call reads the stored state again. */
@@ -80,17 +115,22 @@ public abstract class KeyboardApplication implements Application {
                 state = file.readContent();
             }
         }
-        return state == null ? new Keyboard(task, WordSegmenter.PLATFORM)
-                             : Keyboard.decodeState(task, WordSegmenter.PLATFORM, state);
+        if (state == null) return new Keyboard(shippedTask, WordSegmenter.PLATFORM);
+        KeyboardTask task = tasks.readTask(Keyboard.readTaskDigest(state));
+        return Keyboard.decodeState(task, WordSegmenter.PLATFORM, state);
     }
 
     private void storeKeyboard(Keyboard changed) throws IOException {
+        writeState(changed);
+        keyboard = changed;
+    }
+
+    private void writeState(Keyboard changed) throws IOException {
         byte[] state = changed.encodeState();
         synchronized (KeyboardApplication.class) {
             try (DurableFile file = DurableFile.open(directory, STATE_NAME)) {
                 file.replaceContent(state);
             }
         }
-        keyboard = changed;
     }
 }

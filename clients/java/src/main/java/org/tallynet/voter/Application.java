@@ -25,6 +25,25 @@ public interface Application {
         return 1;
     }
 
+    /**
+     * Returns whether it can vote on {@code task}. The task of the {@link Phone} needs no true
+     * result. For an announced task, a true result tells the network that this phone is ready.
+     */
+    default boolean hasTask(Task task) {
+        return false;
+    }
+
+    /** If true, a visit downloads the file of each published task that the application lacks. */
+    default boolean acceptsTaskFiles() {
+        return false;
+    }
+
+    /** Stores the verified file of a published task, if the application can use it. */
+    default void acceptTaskFile(Task task, byte[] content) throws IOException {}
+
+    /** The next calls of {@link #getMinimumLabelVotes} and {@link #computeVote} are for it. */
+    default void selectTask(Task task) throws IOException {}
+
     /** The operator has recovered the network: labels from {@code firstRound} on are void. */
     void discardRounds(int firstRound) throws IOException;
 

@@ -11,16 +11,19 @@ import org.tallynet.voter.ServerList.Server;
 final class Confirmer {
     private final PhoneState state;
     private final Gateways gateways;
+    private final TaskFiles tasks;
     private final Application application;
     private final SigningKey key;
     private final int voter;
     private boolean hasSentEvidence;
 
     Confirmer(
-            PhoneState state, Gateways gateways, Application application, SigningKey key,
+            PhoneState state, Gateways gateways, TaskFiles tasks,
+            Application application, SigningKey key,
             int voter) {
         this.state = state;
         this.gateways = gateways;
+        this.tasks = tasks;
         this.application = application;
         this.key = key;
         this.voter = voter;
@@ -89,7 +92,8 @@ final class Confirmer {
     private byte[] buildRequest(Result result, byte[] evidence) throws IOException {
         byte[] statement =
                 Records.encodeConfirmation(
-                        state.serverList.networkId, result.roundNumber, voter, result.decisionHash);
+                        state.serverList.networkId, result.roundNumber, voter, result.decisionHash,
+                        tasks.getReadyFileDigest());
         return new RecordWriter()
                 .writeSection(Body.SIGNED, Signed.signStatement(statement, voter, key))
                 .writeSection(Body.EVIDENCE, evidence)

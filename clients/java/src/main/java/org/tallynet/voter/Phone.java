@@ -13,9 +13,9 @@ import java.util.Map;
  * process, uses the same directory.
  */
 public final class Phone {
-    private final File directory;
     private final byte[] shippedListStatement;
     private final Map<String, Long> retryTimesByUrl = new HashMap<>();
+    final File directory;
     final ServerList shippedList;
     final Task task;
     final SigningKey key;

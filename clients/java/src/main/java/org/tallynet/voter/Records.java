@@ -8,20 +8,25 @@ final class Records {
 
     private Records() {}
 
-    static byte[] encodeVote(byte[] networkId, int round, int voter, byte[] digest, Task task) {
+    /** {@code readyFileDigest} is empty unless the phone has the announced task. */
+    static byte[] encodeVote(byte[] networkId, int round, int voter, byte[] digest, Task task,
+            byte[] readyFileDigest) {
         return RecordWriter.beginStatement("TLY1VOTE", networkId)
                 .writeInteger(round)
                 .writeInteger(voter)
                 .writeBytes(digest)
                 .writeBlob(task.encode())
+                .writeBytes(readyFileDigest)
                 .toBytes();
     }
 
-    static byte[] encodeConfirmation(byte[] networkId, int round, int voter, byte[] decisionHash) {
+    static byte[] encodeConfirmation(
+            byte[] networkId, int round, int voter, byte[] decisionHash, byte[] readyFileDigest) {
         return RecordWriter.beginStatement("TLY1CONF", networkId)
                 .writeInteger(round)
                 .writeInteger(voter)
                 .writeBytes(decisionHash)
+                .writeBytes(readyFileDigest)
                 .toBytes();
     }
 
@@ -41,6 +46,24 @@ final class Records {
             lastDecidedRound = reader.readIndex("last_decided_round");
             attempt = reader.readPositive("attempt");
             task = Task.decode(reader.readBlob());
+        }
+    }
+
+    static final class TaskFile {
+        final Task task;
+        final byte[] fileDigest;
+        final int fileSize; // 0 for the network's first task, which has no file
+
+        TaskFile(byte[] bytes) throws FormatException {
+            RecordReader reader = new RecordReader(bytes);
+            task = Task.decode(reader.readBlob());
+            fileDigest = reader.readDigest();
+            fileSize = reader.readIndex("file_size");
+        }
+
+        /** Returns null at the end of the record. */
+        static TaskFile readTrailing(RecordReader reader) throws FormatException {
+            return reader.countRemaining() == 0 ? null : new TaskFile(reader.readBlob());
         }
     }
 
@@ -151,6 +174,8 @@ final class Records {
         final int participantCount;
         final int registeredCount;
         final Task task;
+        final TaskFile nextTask; // null until a task has been published
+        final TaskFile announcedTask; // null unless a later round is to switch to it
 
         Result(byte[] statement) throws FormatException {
             this(new RecordReader(statement));
@@ -166,6 +191,8 @@ final class Records {
             participantCount = reader.readIndex("participant_count");
             registeredCount = reader.readIndex("registered_count");
             task = Task.decode(reader.readBlob());
+            nextTask = TaskFile.readTrailing(reader);
+            announcedTask = TaskFile.readTrailing(reader);
         }
 
         boolean isFinal() {

@@ -14,11 +14,12 @@ final class Visit {
     private final PhoneState state;
     private final Application application;
     private final Failover failover;
-    private final Task task;
+    private final Task shippedTask;
     private final SigningKey key;
     private final int voter;
     private final Gateways gateways;
     private final ResultDownloader downloader;
+    private final TaskFiles tasks;
     private final VoteUploader uploader;
     private final Confirmer confirmer;
 
@@ -27,13 +28,14 @@ final class Visit {
         this.state = state;
         this.application = application;
         this.failover = failover;
-        task = phone.task;
+        shippedTask = phone.task;
         key = phone.key;
         voter = new Records.Ticket(state.ticket).voter;
         gateways = new Gateways(state, phone.shippedList, application, failover);
         downloader = new ResultDownloader(state, gateways, phone.backlog);
-        uploader = new VoteUploader(state, gateways, key, voter);
-        confirmer = new Confirmer(state, gateways, application, key, voter);
+        tasks = new TaskFiles(phone, state, gateways, application);
+        uploader = new VoteUploader(state, gateways, tasks, key, voter);
+        confirmer = new Confirmer(state, gateways, tasks, application, key, voter);
     }
 
     static void logFailure(Server server, Exception failure) {
@@ -67,19 +69,29 @@ final class Visit {
             if (state.contradiction != null) {
                 return reportContradiction();
             }
+            Outcome outcome = Outcome.CONFIRMED;
             if (state.decidedResult == null) {
                 checkFinalReceipt(server);
-                return submitVote(server, status);
-            }
-            if (!state.isConfirmed) {
+                outcome = submitVote(server, status);
+            } else if (!state.isConfirmed) {
                 confirmer.confirmResult(server, state.decidedResult.certificate);
             }
-            return Outcome.CONFIRMED;
+            prepareAnnouncedTask(server);
+            return outcome;
         } catch (ServerFailure failure) {
             if (failure.code.equals("not_registered") && (isEnrolling || !sendTicket(server))) {
                 return Outcome.ENROLLING;
             }
             throw failure;
+        }
+    }
+
+    /** The visit is complete without it, so the next one continues after a failure. */
+    private void prepareAnnouncedTask(Server server) throws IOException, RoundsReplaced {
+        try {
+            tasks.fetchAnnouncedTask(server);
+        } catch (ServerFailure | FormatException failure) {
+            logFailure(server, failure);
         }
     }
 
@@ -98,6 +110,7 @@ final class Visit {
 
     private Status fetchResults(Server server) throws IOException, ServerFailure, RoundsReplaced {
         while (true) {
+            tasks.fetchNextTask(server);
             Status status = downloader.fetchState(server);
             deliverLabels();
             if (state.contradiction != null
@@ -142,10 +155,14 @@ final class Visit {
             throws IOException, ServerFailure, RoundsReplaced {
         boolean isRetry = state.votePayload != null;
         if (!isRetry) {
-            if (!status.task.equals(task)) {
+            tasks.fetchNextTask(server);
+            Task task = tasks.findOpenTask() == null ? status.task : tasks.findOpenTask();
+            if (!status.task.equals(task) || !tasks.hasTask(task)) {
+                Task expected = status.task.equals(task) ? shippedTask : task;
                 throw new ServerFailure(
-                        "wrong_task", "the round has " + status.task + "; expected " + task);
+                        "wrong_task", "the round has " + status.task + "; expected " + expected);
             }
+            application.selectTask(task);
             int minimum = state.serverList.minimumLabelVotes;
             if (minimum < application.getMinimumLabelVotes()) {
                 throw new ServerFailure(

@@ -18,12 +18,14 @@ final class VoteUploader {
 
     private final PhoneState state;
     private final Gateways gateways;
+    private final TaskFiles tasks;
     private final SigningKey key;
     private final int voter;
 
-    VoteUploader(PhoneState state, Gateways gateways, SigningKey key, int voter) {
+    VoteUploader(PhoneState state, Gateways gateways, TaskFiles tasks, SigningKey key, int voter) {
         this.state = state;
         this.gateways = gateways;
+        this.tasks = tasks;
         this.key = key;
         this.voter = voter;
     }
@@ -35,7 +37,8 @@ final class VoteUploader {
         byte[] statement =
                 Records.encodeVote(
                         state.serverList.networkId, state.lastFinalRound + 1, voter,
-                        Crypto.computeVectorDigest(vote.vector), state.voteTask);
+                        Crypto.computeVectorDigest(vote.vector), state.voteTask,
+                        tasks.getReadyFileDigest());
         byte[] signed = Signed.signStatement(statement, voter, key);
         HeldResult base = state.finalResult;
         if (HeldResult.hasLabels(base) && base.statement.task.equals(state.voteTask)) {

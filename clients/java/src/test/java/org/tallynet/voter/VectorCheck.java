@@ -156,13 +156,18 @@ public final class VectorCheck {
                         values.get("task.task_digest"));
         return Records.encodeVote(
                 getBytes("network_id"), getInteger("round_number"), getInteger("voter"),
-                getBytes("vote_digest"), task);
+                getBytes("vote_digest"), task, getReadyFileDigest());
     }
 
     private byte[] encodeConfirmation() {
         return Records.encodeConfirmation(
                 getBytes("network_id"), getInteger("round_number"), getInteger("voter"),
-                getBytes("decision_hash"));
+                getBytes("decision_hash"), getReadyFileDigest());
+    }
+
+    private byte[] getReadyFileDigest() {
+        String name = "ready_file_digest";
+        return values.containsKey(name) ? getBytes(name) : new byte[0];
     }
 
     /** Resolves a path such as servers.0.public_key. */

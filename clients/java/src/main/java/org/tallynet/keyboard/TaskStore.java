@@ -1,0 +1,69 @@
+package org.tallynet.keyboard;
+
+import java.io.File;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.logging.Logger;
+import org.tallynet.voter.DurableFile;
+
+/** The task that an application ships, and the files of those that the network has published. */
+final class TaskStore {
+    private static final Logger LOGGER = Logger.getLogger("org.tallynet.keyboard");
+
+    private final File directory;
+    private final KeyboardTask shipped;
+    private KeyboardTask cached;
+
+    TaskStore(File directory, KeyboardTask shipped) {
+        this.directory = directory;
+        this.shipped = cached = shipped;
+    }
+
+    boolean hasTask(String digest) {
+        return digest.equals(shipped.getDigest()) || locateFile(digest).exists();
+    }
+
+    /** A file that is no keyboard task with that digest is not stored. */
+    void addFile(String digest, byte[] content) throws IOException {
+        try {
+            String actual = KeyboardTask.decodeFile(content).getDigest();
+            if (!actual.equals(digest))
+                throw new IllegalArgumentException("its file has the digest " + actual);
+        } catch (IllegalArgumentException error) {
+            LOGGER.warning("cannot use the task " + digest + ": " + error.getMessage());
+            return;
+        }
+        synchronized (TaskStore.class) { // the file refuses a second thread
+            try (DurableFile file = DurableFile.open(directory, locateFile(digest).getName())) {
+                file.replaceContent(content);
+            }
+        }
+    }
+
+    KeyboardTask readTask(String digest) throws IOException {
+        if (digest.equals(shipped.getDigest())) return shipped;
+        synchronized (TaskStore.class) {
+            if (digest.equals(cached.getDigest())) return cached;
+            if (!hasTask(digest)) {
+                throw new IOException(
+                        "state has task digest " + digest + "; expected " + shipped.getDigest());
+            }
+            try (DurableFile file = DurableFile.open(directory, locateFile(digest).getName())) {
+                return cached = KeyboardTask.decodeFile(file.readContent());
+            }
+        }
+    }
+
+    void deleteFile(String digest) throws IOException {
+        Files.deleteIfExists(locateFile(digest).toPath());
+        Files.deleteIfExists(new File(locateFile(digest) + ".lock").toPath());
+    }
+
+    /** A task digest is any text, so the name has its hash. */
+    private File locateFile(String digest) {
+        byte[] hash = KeyboardTask.createSha256().digest(digest.getBytes(StandardCharsets.UTF_8));
+        return new File(directory, String.format("task-%064x", new BigInteger(1, hash)));
+    }
+}

@@ -1,0 +1,112 @@
+"""The task that a learner has now, and the files of the tasks that the network has published.
+
+Such a file is stored beside the checkpoint before the checkpoint names its task.
+"""
+
+import glob
+import hashlib
+from pathlib import Path
+
+import msgspec
+
+from tallynet.errors import OperatorError
+from tallynet.learning.checkpoint import read_task_digest
+from tallynet.learning.learner import Learner, MigratingLearner, ScheduledLearner
+from tallynet.learning.learner_calls import adapt_learner, wrap_learner_errors
+from tallynet.learning.task import BaseTask
+from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
+
+_NAME_LENGTH = 16
+
+
+class UnusableTaskError(OperatorError):
+    """The learner cannot vote on a published task."""
+
+
+def locate_task_file(checkpoint_path: Path, task_digest: str) -> Path:
+    """`task_digest` is any text, so the name has its hash."""
+    name = hashlib.sha256(task_digest.encode()).hexdigest()[:_NAME_LENGTH]
+    return checkpoint_path.with_name(f"{checkpoint_path.name}.{name}.task")
+
+
+def select_task_path(task_path: Path, checkpoint_path: Path | None) -> Path:
+    """Return the file of the checkpoint's task if the network has supplied it, else `task_path`."""
+    if checkpoint_path is None or not _list_task_files(target_path := checkpoint_path.resolve()):
+        return task_path
+    digest = read_task_digest(target_path) if target_path.exists() else ""
+    return path if (path := locate_task_file(target_path, digest)).exists() else task_path
+
+
+class TaskTracker:
+    def __init__(
+        self, learner: Learner | ScheduledLearner, task: BaseTask, checkpoint_path: Path
+    ) -> None:
+        self.task = self._first_task = task
+        self.steps = adapt_learner(learner, task, checkpoint_path.exists())
+        self.can_migrate = isinstance(learner, MigratingLearner)
+        self._learner = learner
+        self._checkpoint_path = checkpoint_path
+
+    def has_task(self, task_digest: str) -> bool:
+        if self.task.has_digest(task_digest) or self._first_task.has_digest(task_digest):
+            return True
+        return self.can_migrate and self._locate_file(task_digest).exists()
+
+    def add_file(self, task_digest: str, content: bytes) -> None:
+        """Store the file of a published task, or raise `UnusableTaskError`."""
+        self._decode_task(task_digest, content)
+        replace_file(self._locate_file(task_digest), content, PUBLIC_FILE_MODE)
+
+    def change_task(self, task_digest: str, first_round: int | None) -> None:
+        """`has_task` must be true for it. See `MigratingLearner` for `first_round`."""
+        known = (task for task in (self.task, self._first_task) if task.has_digest(task_digest))
+        task = next(known, None) or self._read_task(task_digest)
+        if isinstance(self._learner, MigratingLearner):
+            with wrap_learner_errors(self._learner, "change_task", first_round or 0):
+                self.task = task  # first, so that a rollback after a failure changes it back
+                self._learner.change_task(task, first_round)
+            self.steps = adapt_learner(self._learner, task, has_checkpoint=True)
+
+    def adopt_checkpoint_task(self) -> str:
+        """Give the learner the checkpoint's task. Return the digest that it must have."""
+        if not self.has_task(digest := read_task_digest(self._checkpoint_path)):
+            return self.task.compute_digest()
+        if not self.task.has_digest(digest):
+            self.change_task(digest, None)
+        return digest
+
+    def delete_older_files(self, task_digest: str) -> None:
+        """Call it once the checkpoint has that task. A later file is of a later task."""
+        if (current := self._locate_file(task_digest)).exists():
+            for path in _list_task_files(self._checkpoint_path):
+                if path.stat().st_mtime_ns < current.stat().st_mtime_ns:
+                    path.unlink()
+
+    def _locate_file(self, task_digest: str) -> Path:
+        return locate_task_file(self._checkpoint_path, task_digest)
+
+    def _read_task(self, task_digest: str) -> BaseTask:
+        path = self._locate_file(task_digest)
+        try:
+            return self._decode_task(task_digest, path.read_bytes())
+        except UnusableTaskError as error:
+            raise OperatorError(
+                f"{path}: {error}. Replace it with `tallynet task fetch`"
+            ) from error
+
+    def _decode_task(self, task_digest: str, content: bytes) -> BaseTask:
+        prefix = f"{type(self._learner).__name__} cannot use the task {task_digest}"
+        if not isinstance(self._learner, MigratingLearner):
+            raise UnusableTaskError(f"{prefix}: it has no method `decode_task`")
+        try:
+            task = self._learner.decode_task(content)
+        except (ValueError, msgspec.DecodeError, OperatorError) as error:
+            raise UnusableTaskError(f"{prefix}: {error}") from error
+        if not task.has_digest(task_digest):
+            raise UnusableTaskError(f"{prefix}: its file has the digest {task.compute_digest()}")
+        return task
+
+
+def _list_task_files(checkpoint_path: Path) -> list[Path]:
+    pattern = f"{glob.escape(checkpoint_path.name)}.{'?' * _NAME_LENGTH}.task"
+    return list(checkpoint_path.parent.glob(pattern))
