@@ -4,7 +4,7 @@ import contextlib
 import secrets
 import subprocess
 
-HUB_ADDRESS = "10.77.0.1"
+HUB_ADDRESS = "10.231.0.1"
 
 
 def can_create_namespaces():
@@ -14,7 +14,7 @@ def can_create_namespaces():
 
 
 def get_host_address(index):
-    return f"10.77.0.{10 + index}"
+    return f"10.231.0.{10 + index}"
 
 
 class Namespaces:
