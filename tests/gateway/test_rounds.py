@@ -6,11 +6,12 @@ from random import Random
 import pytest
 from msgspec.structs import asdict, replace
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import KEYFRAME_INTERVAL
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table, WriteBatch
-from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.dispersal import DispersalRequest, StoreFragments, UploadRequest
 from tallynet.protocol.messages.gateway import SignatureReply, SignatureRequest
 from tallynet.protocol.messages.tallying import CountIncrement, TaskResult
 from tallynet.protocol.records.decision import Abort
@@ -122,6 +123,25 @@ def test_steady_stream_of_votes_does_not_keep_a_round_with_its_quorum_open():
     for phone, answer in answers:
         expected_code = "200" if phone.index in counted else "round_closed"
         assert fleet.read_answer(phone, answer).code == expected_code
+
+
+def test_lost_upload_of_one_phone_delays_no_other_phone_of_its_gateway():
+    fleet = Fleet()
+    fleet.submit_votes(fleet.phones[:1], 1)
+    leader = fleet.get_peer(0).requests.get_status().cell_leader
+    gateway, lost, other = (leader + 1) % 7, *fleet.phones[1:3]
+    sent = {}  # the last message of each type
+    fleet.simulation.hooks.on_send.append(
+        lambda _, __, frame: sent.update((type(m), m) for m in frame)
+    )
+    answers = fleet.start_request(gateway, fleet.build_vote(other, 1))
+    fleet.wait_until(lambda: StoreFragments in sent)
+    height, chain_tag = sent[StoreFragments].height, sent[StoreFragments].chain_tag
+    request = DispersalRequest(height, lost.index, bytes(20), {}, NO_PEERS, chain_tag=chain_tag)
+    fleet.simulation.nodes[gateway].process.receive_frame(leader, [request])
+    fleet.advance_time(1.5)  # the gateway repeats an announcement after 2 s
+    assert UploadRequest in sent
+    assert fleet.read_answer(other, answers).code == "200"
 
 
 def test_late_vote_is_refused():

@@ -107,6 +107,7 @@ class UploadRequest(AttemptMessage, tag=14):
     """The sender was asked to disperse a vote that it does not have."""
 
     is_own: bool = False  # it is the voter, and has lost its disk since it announced the vote
+    voter: PeerIndex | None = None  # whose vote a `DispersalRequest` has named
 
 
 class StoreFragments(AttemptMessage, tag=15):

@@ -246,7 +246,8 @@ class CellLeader:
         self._presence.handle_view(sender, absent)
 
     def handle_upload_request(self, sender: int, request: UploadRequest) -> None:
-        self._tracker.withdraw_announcements(sender, request.is_own)
+        if (voter := sender if request.is_own else request.voter) is not None:
+            self._tracker.withdraw_announcement(voter, sender)
 
     def handle_blocked_proposer(self, proposer: int) -> None:
         self._reports.blocked_proposers.add_proposer(proposer)

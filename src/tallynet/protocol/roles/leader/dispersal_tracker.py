@@ -80,12 +80,11 @@ class DispersalTracker:
             self._check_receipt(holder, receipt)
         self._check_vote(voter)
 
-    def withdraw_announcements(self, announcer: int, is_own: bool) -> None:
-        """Forget the lost vote of `announcer`, or those that it has announced for others."""
-        for voter, (_, peer) in list(self.uncommitted.items()):
-            if peer == announcer and (voter == announcer) == is_own:
-                del self.announced[voter], self.uncommitted[voter]
-                self.announced_voters -= PeerSet.from_index(voter)
+    def withdraw_announcement(self, voter: int, announcer: int) -> None:
+        """Forget the vote that `announcer` has lost. Its other votes may be on their way."""
+        if voter in self.uncommitted and self.uncommitted[voter][1] == announcer:
+            del self.announced[voter], self.uncommitted[voter]
+            self.announced_voters -= PeerSet.from_index(voter)
 
     def record_commit(self, voters: Iterable[int]) -> None:
         for voter in voters:

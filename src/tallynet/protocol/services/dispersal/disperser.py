@@ -271,7 +271,9 @@ class Disperser:
         holders = self._cell.holders
         dispersal = self._dispersals.get(request.voter)
         if dispersal is None or dispersal.vote_id != request.vote_id:
-            self._outbox.send_message(sender, UploadRequest(self._epoch.height))
+            self._outbox.send_message(
+                sender, UploadRequest(self._epoch.height, voter=request.voter)
+            )
             return
         self._detector.adopt_suspicions(request.unreachable)
         # A fragment that may still be in transit is not sent again.
