@@ -8,7 +8,7 @@ from collections import Counter
 from http import HTTPStatus
 from random import Random
 
-from tallynet.phone.platform import CONNECT_TIMEOUT_SECONDS, HttpRequest, ServerError
+from tallynet.phone.platform import HttpRequest, ServerError
 from tallynet.phone.state import PhoneState
 from tallynet.phone.transport import parse_error
 
@@ -77,7 +77,7 @@ class VisitPlatform:
     async def _open_connection(self, request: HttpRequest) -> None:
         self.close()
         self._url, address = request.url, urllib.parse.urlsplit(request.url)
-        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+        async with asyncio.timeout(request.connect_timeout_seconds):
             self._streams = await asyncio.open_connection(address.hostname, address.port)
         async with asyncio.timeout(request.socket_timeout_seconds):
             await self._streams[1].start_tls(self._tls_context, server_hostname=address.hostname)

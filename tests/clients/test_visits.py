@@ -2,6 +2,7 @@
 
 import json
 import logging
+import socket
 import time
 
 import numpy as np
@@ -319,6 +320,23 @@ def test_two_overloaded_servers_end_a_pass(network, phone):
     refuse_requests(network, "enrollment", 503, "overloaded", ("Retry-After", 3000), count=9)
     assert phone.run_visit() == ["TIMED_OUT"]
     assert len(network.requests) == 2 < SERVER_COUNT
+
+
+def test_python_phone_waits_longer_for_a_connection_after_two_failures(
+    network, tmp_path, monkeypatch
+):
+    timeouts, create_connection = [], socket.create_connection
+
+    def connect_slowly(address, timeout, *arguments):
+        timeouts.append(timeout)
+        if timeout < 3:
+            raise TimeoutError
+        return create_connection(address, timeout, *arguments)
+
+    monkeypatch.setattr(socket, "create_connection", connect_slowly)
+    network.enroll_phone(phone := PythonPhone(tmp_path / "phone", TASK))
+    assert phone.run_visit() == ["NOT_VOTED"]
+    assert timeouts == [1.5, 1.5, 4.0]
 
 
 def test_visits_begin_at_different_servers(network, phone):

@@ -4,9 +4,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from tallynet.phone.interface import RefusedError
-from tallynet.phone.platform import Platform, ServerError
+from tallynet.phone.platform import CONNECT_TIMEOUT_SECONDS, Platform, ServerError
 
 MAX_BACKOFF_SECONDS = 60
+# The first servers of a visit get time for one lost SYN: a zone that is cut off answers none, and
+# a visit often meets two of its servers in a row. Later ones get more, for a slow link.
+QUICK_CONNECT_COUNT, QUICK_CONNECT_TIMEOUT_SECONDS = 2, 1.5
 # So many `overloaded` answers end a pass. The other servers are then busy too, and each further
 # refusal would cost them a handshake.
 MAX_OVERLOADED_COUNT = 2
@@ -50,10 +53,16 @@ class Failover:
         self._overloaded_urls: set[str] = set()  # a part of them
         self._refusing_urls: dict[str, str] = {}  # by error code
         self._backoff_seconds = 1.0
+        self._failure_count = 0
 
     @property
     def remaining_seconds(self) -> float:
         return self._deadline - self._platform.read_time()
+
+    @property
+    def connect_timeout_seconds(self) -> float:
+        is_quick = self._failure_count < QUICK_CONNECT_COUNT
+        return QUICK_CONNECT_TIMEOUT_SECONDS if is_quick else CONNECT_TIMEOUT_SECONDS
 
     async def select_server(self, urls: Sequence[str]) -> str | None:
         """Return one that has not failed in this pass, or None at the deadline."""
@@ -85,6 +94,7 @@ class Failover:
 
     def record_failure(self, url: str, error: ServerError, server_count: int) -> None:
         self._failed_urls.add(url)
+        self._failure_count += 1
         if error.code == "overloaded":
             self._overloaded_urls.add(url)
         if self._hints.last_url == url:

@@ -32,6 +32,7 @@ class HttpRequest(NamedTuple):
     tls_root: bytes
     timeout_seconds: float
     socket_timeout_seconds: float = SOCKET_TIMEOUT_SECONDS
+    connect_timeout_seconds: float = CONNECT_TIMEOUT_SECONDS
 
 
 class Platform(Protocol):

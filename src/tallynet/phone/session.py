@@ -102,6 +102,7 @@ class Session:
                 self._get_address_list().tls_root,
                 timeout_seconds,
                 socket_timeout_seconds,
+                self.failover.connect_timeout_seconds,
             )
             try:
                 status, data = await self.platform.send_request(request)

@@ -10,7 +10,6 @@ import urllib.parse
 from http import HTTPStatus
 
 from tallynet.phone.platform import (
-    CONNECT_TIMEOUT_SECONDS,
     SOCKET_TIMEOUT_SECONDS,
     HttpRequest,
     ServerError,
@@ -119,7 +118,7 @@ class _Connection(http.client.HTTPSConnection):
         """A server that is down costs less time than a handshake on a slow link may take."""
         source = select_source_address(self._source_host, self.host)
         address = (self.host, self.port)
-        with socket.create_connection(address, CONNECT_TIMEOUT_SECONDS, source) as tcp_socket:
+        with socket.create_connection(address, self.timeout, source) as tcp_socket:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             tcp_socket.settimeout(SOCKET_TIMEOUT_SECONDS)
             self.sock = self._tls_context.wrap_socket(tcp_socket, server_hostname=self.host)
@@ -175,6 +174,7 @@ class _Exchange(threading.Thread):
 
     def _send_request(self) -> http.client.HTTPResponse:
         if self._connection.sock is None and not self._is_cancelled:
+            self._connection.timeout = self._request.connect_timeout_seconds
             self._connection.connect()
         if self._is_cancelled:
             raise TimeoutError

@@ -16,6 +16,11 @@ final class Failover {
     private static final long MAX_BACKOFF_MILLIS = 60_000;
     // So many such answers end a pass: the other servers are then busy too.
     private static final int MAX_OVERLOADED_COUNT = 2;
+    // The first servers of a visit get time for one lost SYN: a zone that is cut off answers none,
+    // and a visit often meets two of its servers in a row. Later ones get more, for a slow link.
+    private static final int QUICK_CONNECT_COUNT = 2;
+    private static final int QUICK_CONNECT_TIMEOUT_MILLIS = 1_500;
+    private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
     private final Random random = new SecureRandom();
     private final long deadlineMillis;
@@ -24,6 +29,7 @@ final class Failover {
     private final Set<String> overloadedUrls = new HashSet<>();
     private final Map<String, String> refusingUrlsByCode = new HashMap<>();
     private int passCount;
+    private int failureCount;
 
     /** {@code retryTimesByUrl} outlives the visit. */
     Failover(long timeoutMillis, Map<String, Long> retryTimesByUrl) {
@@ -33,6 +39,12 @@ final class Failover {
 
     long getRemainingMillis() {
         return deadlineMillis - readClockMillis();
+    }
+
+    int getConnectTimeoutMillis() {
+        return failureCount < QUICK_CONNECT_COUNT
+                ? QUICK_CONNECT_TIMEOUT_MILLIS
+                : CONNECT_TIMEOUT_MILLIS;
     }
 
     /** Returns a random server that has not failed in this pass, or null at the deadline. */
@@ -87,6 +99,7 @@ final class Failover {
     void recordFailure(Server server, ServerFailure failure, int serverCount)
             throws RefusedException {
         failedUrls.add(server.url);
+        failureCount++;
         if ("overloaded".equals(failure.code)) {
             overloadedUrls.add(server.url);
         }

@@ -62,7 +62,11 @@ final class Gateways {
             try {
                 response =
                         transport.sendRequest(
-                                url, getAddressList().tlsRoot, body, failover.getRemainingMillis());
+                                url,
+                                getAddressList().tlsRoot,
+                                body,
+                                failover.getConnectTimeoutMillis(),
+                                failover.getRemainingMillis());
             } catch (ServerFailure failure) {
                 failover.recordRetryAfter(server, failure);
                 throw failure;

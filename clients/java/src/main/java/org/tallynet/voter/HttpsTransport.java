@@ -18,7 +18,6 @@ import javax.net.ssl.TrustManagerFactory;
 
 /** Sends one HTTPS request at a time, within a timeout. */
 final class HttpsTransport {
-    private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
     // A server may take 10 s to collect a certificate.
     private static final int READ_TIMEOUT_MILLIS = 15_000;
     // A server accepts a body for 30 s. The limit also stops one that sends a byte at a time.
@@ -40,11 +39,13 @@ final class HttpsTransport {
     private byte[] factoryRoot;
 
     /** Sends a GET if {@code body} is null, and otherwise a PUT. */
-    Response sendRequest(String url, byte[] tlsRoot, byte[] body, long timeoutMillis)
+    Response sendRequest(
+            String url, byte[] tlsRoot, byte[] body, int connectTimeoutMillis, long timeoutMillis)
             throws ServerFailure, InterruptedIOException {
         Exchange exchange;
         try {
             exchange = new Exchange(url, getSocketFactory(tlsRoot), body);
+            exchange.connection.setConnectTimeout(connectTimeoutMillis);
         } catch (IOException | GeneralSecurityException error) {
             throw new ServerFailure("no_answer", error.toString());
         }
@@ -116,7 +117,6 @@ final class HttpsTransport {
             connection.setSSLSocketFactory(socketFactory);
             connection.setInstanceFollowRedirects(false);
             connection.setUseCaches(false);
-            connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
             connection.setReadTimeout(READ_TIMEOUT_MILLIS);
             connection.setRequestProperty("Accept-Encoding", "identity");
         }
