@@ -44,6 +44,8 @@ HOLDERS_PER_FAILURE = 24
 # The substitute for the delegate of a large vote is the fastest of so many holders that answers.
 SUBSTITUTE_CHOICE_COUNT = 16
 SUBSTITUTE_PING_COUNT = 4
+# Of those that lack the vote. The holders that this peer does not reach remain in every request.
+MAX_WATCHED_HOLDER_COUNT = 3
 
 
 class Uploader:
@@ -162,7 +164,7 @@ class Uploader:
     def handle_dispersal_request(self, leader: int, request: DispersalRequest) -> None:
         """Pass the request on. It follows the upload on one connection, so it cannot overtake."""
         self._detector.adopt_suspicions(request.unreachable)
-        self._awaited_holders = list(request.placements.values())
+        self._awaited_holders = list(request.placements.values())[:MAX_WATCHED_HOLDER_COUNT]
         self._exclude_request_gap()
         if (delegate := self._delegate) is None:
             return
