@@ -12,6 +12,7 @@ See journal/decisions/outages.md.
 """
 
 import math
+from collections import deque
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.clock import Clock
@@ -38,6 +39,8 @@ class Outage:
         self._slowest_seconds, self._slowest_time = 0.0, -math.inf
         self.first_ping_time = math.inf  # since the last message from any peer
         self._return_time = -math.inf  # when this peer's own link last came back
+        self._heal_time = -math.inf  # when many suspected servers last did
+        self._server_return_times = deque([-math.inf], maxlen=MIN_SILENT_COUNT)
 
     @property
     def is_active(self) -> bool:
@@ -82,6 +85,14 @@ class Outage:
             self._return_time = self._clock.now
         self.first_ping_time = math.inf
 
+    def record_return(self) -> None:
+        """A suspected server has answered. Many at once mean a heal, whose load delays answers."""
+        times = self._server_return_times
+        times.append(self._clock.now)
+        is_recent = times[0] > self._clock.now - self._timing.ping_timeout_seconds
+        if is_recent and len(times) == times.maxlen:
+            self._heal_time = self._clock.now
+
     def record_answer(self, seconds: float) -> None:
         if SLOWEST_ANSWER_MULTIPLE * seconds >= self.timeout_seconds:
             self._slowest_seconds, self._slowest_time = seconds, self._clock.now
@@ -91,6 +102,7 @@ class Outage:
         return (
             # After an outage of its own, this peer's connections recover one by one.
             self._clock.now > self._return_time + self._timing.demand_lease_seconds
+            and self._clock.now > self._heal_time + self._timing.max_retry_delay_seconds
             and silent_count >= max(MIN_SILENT_COUNT, MIN_SILENT_SHARE * watched_count)
             and answered_count >= MIN_ANSWERED_SHARE * watched_count
             and self.start_outage(self._timing.demand_lease_seconds)

@@ -59,6 +59,7 @@ class _Watch:
     ping_count: int = 0
     first_ping_time: float = math.inf  # of the unanswered ones
     request_time: float = math.inf  # the same, or that of an earlier request; see `expect_reply`
+    is_optional: bool = False  # see `watch_peer`
     resume_time: float = -math.inf  # a ping before it would wait behind this peer's own data
 
 
@@ -156,8 +157,8 @@ class PeerMonitor:
     ) -> bool:
         """Watch `peer` for the next few ticks. Return whether it is believed to be reachable.
 
-        `wait_start` is for a wait that began before the watch. A suspected peer is pinged at once,
-        unless it `is_optional`: the caller has many others that can replace it.
+        `wait_start` is for a wait that began before the watch. A peer is pinged at once if it is
+        suspected, or during an outage, unless it `is_optional`: many others can replace it.
         """
         if peer == self._index:
             return True
@@ -169,11 +170,13 @@ class PeerMonitor:
         expiry = now + self._timing.ping_interval_seconds
         if (watch := self._watches.get(peer)) is not None:
             watch.expiry = expiry
+            watch.is_optional &= is_optional
         else:
             start_time = min(now, wait_start)
             interval = self._timing.compute_ping_interval(now - start_time)
             ping_time = max(expiry, health.heard_time + interval)
             watch = self._watches[peer] = _Watch(start_time, expiry, ping_time)
+            watch.is_optional = is_optional
             self._clock.schedule_tick()
             if is_suspected and is_optional:
                 watch.ping_time = now
@@ -313,6 +316,7 @@ class PeerMonitor:
                 self.delays.add_overload(sender, message.overload_seconds)
         if isinstance(message, _LINK_TYPES) and message.outage_seconds and self._is_server(sender):
             self._outage.start_outage(message.outage_seconds)
+            health.outage_time = self._outage.start_time
         if type(message) is not Ping:
             self._record_message(sender, health)
 
@@ -382,6 +386,7 @@ class PeerMonitor:
                 health.is_flapping |= has_returned
                 if self._is_server(sender):
                     self._suspect_pings.handle_return()
+                    self._outage.record_return()
 
     def _is_prompt(self, peer: int) -> bool:
         """Return whether `peer` is a server whose answers wait behind no long transfer."""
@@ -392,15 +397,15 @@ class PeerMonitor:
         if seconds > self._timing.tick_interval_seconds and self._is_prompt(peer):
             self._outage.record_answer(seconds)
 
-    def _compute_outage_deadline(self, peer: int, watch: _Watch) -> float:
-        timeout = max(self._outage.timeout_seconds, self.hedge_timeout_seconds)
-        start_time = max(watch.request_time, self._upload_end_time)
+    def _compute_outage_deadline(self, peer: int, timeout: float) -> float:
+        start_time = max(self._watches[peer].request_time, self._upload_end_time)
         return start_time + timeout + self.delays.get_delay(peer)
 
     def _find_outage(self) -> None:
         known = self.suspected | self._outage.absent
         watched = [peer for peer in self._watches if peer not in known and self._is_prompt(peer)]
-        deadlines = {p: self._compute_outage_deadline(p, self._watches[p]) for p in watched}
+        timeout = self._outage.timeout_seconds
+        deadlines = {p: self._compute_outage_deadline(p, timeout) for p in watched}
         if silent := [peer for peer in watched if self._clock.now >= deadlines[peer]]:
             # Earlier messages do not show that this peer's own link still works.
             ping_time = statistics.median(self._watches[peer].request_time for peer in silent)
@@ -410,7 +415,7 @@ class PeerMonitor:
 
     def _check_survival(self, peer: int, watch: _Watch) -> None:
         """Ping `peer` unless it has survived the outage, and has been told of it."""
-        if not self._clock.check_deadline(watch.resume_time):
+        if watch.is_optional or not self._clock.check_deadline(watch.resume_time):
             return
         health, start_time = self._table.ensure_record(peer), self._outage.start_time
         is_unheard = health.heard_time < start_time
@@ -419,7 +424,9 @@ class PeerMonitor:
             health.outage_time = start_time
             self._ping_watched_peer(peer, watch)
         is_tried = is_unheard and self._is_prompt(peer)
-        if is_tried and self._clock.check_deadline(self._compute_outage_deadline(peer, watch)):
+        # A peer that watches few servers has seen few answers.
+        timeout = max(self._outage.timeout_seconds, self.hedge_timeout_seconds)
+        if is_tried and self._clock.check_deadline(self._compute_outage_deadline(peer, timeout)):
             self._apply_event(peer, HealthEvent.OUTAGE_TIMEOUT, Mark.PEER_MISSING)
 
     def _check_path(self, peer: int, has_connection_failed: bool = False) -> None:

@@ -157,7 +157,7 @@ class BlobWriter:
             write.stored_height, write.fragments = height, {}
             write.complete_height = 0 if pending else height
         for peer in pending:
-            if not detector.watch_peer(peer):  # its receipt is for another share
+            if not detector.watch_peer(peer, is_optional=True):  # its receipt is for another share
                 write.receipts.pop(peer, None)
             elif free_bytes > 0:
                 free_bytes -= self._send_chunk(write, peer, shares[peer])
