@@ -114,7 +114,7 @@ class CheckpointPolicy:
         is_ending = supervisor.has_enough_votes and not supervisor.awaits_storage
         if self._prover.is_renewing and not (is_ending and (supervisor.is_closing or not is_early)):
             return Mark.CHECKPOINT_FOR_RENEWAL
-        if is_ending:
+        if is_ending or supervisor.has_all_announcements:
             return None
         if self._returned.is_renewal_due or supervisor.losses.list_proven_losses(LossKind.READ):
             return Mark.CHECKPOINT_FOR_RENEWAL

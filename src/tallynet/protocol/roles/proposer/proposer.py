@@ -222,7 +222,7 @@ class Proposer:
             self._tally_demand.check_timeouts()
         if self._fold_policy.is_fold_due(self.supervisor.unreachable):
             self._folds.demand_open_sum()
-        self._folds.check_timeouts()
+        self._folds.check_timeouts(may_rebuild=not self.supervisor.is_urgent)
         self._renew_ballot()
         leader = self._leader
         if leader is not None and not leader.entries:

@@ -114,6 +114,23 @@ class Supervisor:
         return self.phase >= Phase.DRAINING
 
     @property
+    def is_urgent(self) -> bool:
+        """Whether the round is about to end, or waits for a heal. Maintenance then yields."""
+        is_unstable = self.is_voting and not self.is_quorum_stable
+        return is_unstable or self.has_all_announcements or self.has_enough_votes
+
+    @property
+    def has_all_announcements(self) -> bool:
+        """Whether a burst of votes is in transit, with which the round has its quorum."""
+        report, timeout = self.report, self._timing.failover_timeout_seconds
+        if not self._clock.now - timeout < self.start_times[Phase.VOTING] < math.inf:
+            return False
+        is_complete = not report.waiting_cells and report.cells == self._router.all_cells
+        return is_complete and not self._epoch.registry.find_shortfall(
+            self.admitted | self.reachable, self._settings
+        )
+
+    @property
     def is_checkpointing(self) -> bool:
         return self._checkpoint_time < math.inf
 

@@ -91,8 +91,8 @@ class FoldDriver:
         self._open_height = height
         self._open_expiry = self._clock.now + self._timing.demand_lease_seconds
 
-    def check_timeouts(self) -> None:
-        """Call it only on the proposer."""
+    def check_timeouts(self, may_rebuild: bool) -> None:
+        """Call it only on the proposer. `may_rebuild`: the votes of a final round's lost slices."""
         history = self._history
         if self._open_height is not None and self._clock.now < self._open_expiry:
             if self._open_height < history.epoch.round_height:
@@ -102,7 +102,9 @@ class FoldDriver:
         if self._find_start_time() == math.inf:
             return
         for number in self._select_rounds() if self._check_start() else ():
-            if self._run_fold(history.get_last_height(number), self._is_overdue(number)):
+            if self._run_fold(
+                history.get_last_height(number), may_rebuild and self._is_overdue(number)
+            ):
                 delay = 0 if self._has_waited(number) else self._timing.checkpoint_delay_seconds
                 self._recording_time = min(self._recording_time, self._clock.now + delay)
 
