@@ -7,6 +7,9 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.dispersal import CellView
 
+# The first changes reach so many voters at once. A larger cell gets one in each ping interval.
+MAX_PROMPT_VOTER_COUNT = 32
+
 
 class ProgressAnnouncer:
     def __init__(
@@ -31,7 +34,9 @@ class ProgressAnnouncer:
         if now >= self._announce_time and self.view and self.view != self._announced_view:
             delay = timing.compute_ping_interval(now - voting_time)
             delay += self._detector.delays.own_overload_seconds
-            self._announce_time = now + delay - timing.ping_interval_seconds
+            if len(self._voters) <= MAX_PROMPT_VOTER_COUNT:
+                delay -= timing.ping_interval_seconds
+            self._announce_time = now + delay
             self._announced_view = self.view
             for voter in self._voters - self._detector.suspected:
                 self.send_progress(voter)
