@@ -29,6 +29,10 @@ SECONDS_PER_CHANGE = 0.001  # to send a certificate at 1 Mbit/s
 # many seconds of labels on its uplink, a source defers a request, and the requester pings others.
 MAX_QUEUED_LABEL_SECONDS = 0.5
 ALTERNATIVE_SOURCE_COUNT = 2
+# Among many servers, a fast one also defers once it has sent the labels this often for each
+# acceptor that falls to it, within `Timing.max_retry_delay_seconds`.
+EXPORT_QUOTA = 3
+MIN_QUOTA_SERVER_COUNT = 64
 
 
 class CatchUp:
@@ -63,6 +67,7 @@ class CatchUp:
         self._requested_sources: set[int] = set()  # only their pages are taken
         self._busy_source: int | None = None  # it has deferred the last request
         self._idle_time = -math.inf  # when this peer's uplink has sent the labels of its pages
+        self._export_times: list[float] = []  # of the recent pages with labels
         self._request_time = math.inf
         self._fetched = FetchedDecisions(disk, history)
         self._pending_request = PendingRequest(detector)
@@ -105,7 +110,7 @@ class CatchUp:
         decisions, change_count = self._read_page(start)
         labels, is_last = None, start + len(decisions) == history.height
         if is_last and request.last_final_round < history.last_final_round:
-            if self._idle_time > self._clock.now + MAX_QUEUED_LABEL_SECONDS:
+            if self._is_busy():
                 decisions = []
             else:
                 labels = self._export_labels(request.last_final_round)
@@ -187,6 +192,16 @@ class CatchUp:
                 break
         return decisions, change_count
 
+    def _is_busy(self) -> bool:
+        now, registry = self._clock.now, self._history.epoch.registry
+        start_time = now - self._timing.max_retry_delay_seconds
+        self._export_times = [time for time in self._export_times if time > start_time]
+        quota = EXPORT_QUOTA * len(registry.acceptors) / max(1, len(registry.servers))
+        has_alternatives = len(registry.servers) >= MIN_QUOTA_SERVER_COUNT
+        return self._idle_time > now + MAX_QUEUED_LABEL_SECONDS or (
+            has_alternatives and len(self._export_times) >= quota
+        )
+
     def _export_labels(self, known_round: int) -> EncodedLabels | None:
         last_round = self._history.last_final_round
         labels = self._labels.export_labels(last_round, known_round == last_round - 1)
@@ -194,11 +209,13 @@ class CatchUp:
         if labels is not None and member is not None:
             seconds = estimate_upload_seconds(member, len(labels.payload))
             self._idle_time = max(self._idle_time, self._clock.now) + seconds
+            self._export_times.append(self._clock.now)
         return labels
 
     def _search_other_source(self) -> None:
         """The busy source is asked again later, unless another peer shows a higher height."""
         self._busy_source, layout = self._source, self._history.epoch.layout
+        self._send_gossip()
         for _ in range(ALTERNATIVE_SOURCE_COUNT):
             worker = next(layout.iterate_workers(self._random.getrandbits(32)))
             if worker != self._index:
