@@ -50,7 +50,6 @@ _REPEATED_CALLS: tuple[_Target, ...] = (
 # A real peer runs these once for each distinct argument.
 _CACHED_CALLS: tuple[_Target, ...] = (
     ((Genesis,), "compute_digest", id),
-    ((history,), "build_registry", id),
     ((history,), "build_placement", _build_value_key),
     ((history, rebalance), "build_layout", _build_value_key),
     ((history,), "build_task_graph", _build_value_key),
