@@ -108,6 +108,7 @@ class PeerHealth:
     is_flapping: bool = False  # its path is checked once it is watched
     # When the allowances for a slow link have decayed; see transfer_delays.py.
     delay_end_time: float = -math.inf
+    delay_time: float = -math.inf  # of the last sample
     overload_end_time: float = -math.inf
 
 

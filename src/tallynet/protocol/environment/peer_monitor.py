@@ -80,7 +80,9 @@ class PeerMonitor:
         self.environment = environment
         self._table = table = HealthTable()
         self.suspected = NO_PEERS  # the table's; every role reads it on each check
-        self.delays = TransferDelays(self._clock, table, self._index, estimate_queue_seconds)
+        self.delays = TransferDelays(
+            self._clock, self._timing, table, self._index, estimate_queue_seconds
+        )
         self.uplink = UplinkProbe(environment, self.delays, get_height)
         self._watches: dict[int, _Watch] = {}
         self._round_trips = RoundTrips(self._timing)

@@ -3,6 +3,9 @@
 The answers to many peers can *overload* an uplink by themselves. Longer timeouts do not end that,
 so its owner announces its delay in each pong, and both sides add it to the intervals of their
 pings and repeated requests. See journal/bugs/hang-63-pings-fill-a-thin-uplink.md.
+
+A delay decays slowly. But it does not explain the silence of a peer that has been heard well after
+its last sample. See journal/bugs/hang-701-stale-allowance-delays-the-close.md.
 """
 
 import math
@@ -10,7 +13,8 @@ from collections import deque
 from collections.abc import Callable, Iterable
 
 from tallynet.protocol.environment.clock import Clock
-from tallynet.protocol.environment.health import HealthTable
+from tallynet.protocol.environment.health import HealthTable, PeerHealth
+from tallynet.protocol.environment.timing import Timing
 
 DELAY_MULTIPLE = 2  # a request and its answer each wait in a queue
 MAX_DELAY_SECONDS = 30.0
@@ -28,24 +32,30 @@ class TransferDelays:
     def __init__(
         self,
         clock: Clock,
+        timing: Timing,
         table: HealthTable,
         own_index: int,
         estimate_queue_seconds: Callable[[int], float],
     ) -> None:
         """`estimate_queue_seconds(peer)` is how long data for other peers can occupy its uplink."""
         self._clock = clock
+        self._timing = timing
         self._own_index = own_index
         self._estimate_queue_seconds = estimate_queue_seconds
         self._table = table
         self._last_end_time = clock.now
         self._last_overload_end_time = -math.inf  # of those that other peers have announced
-        self._own_overload_end_time = -math.inf
+        self._own_overload_end_time = self._own_sample_time = -math.inf
         count = MIN_OVERLOAD_PINGS_PER_SECOND
         self._ping_times = deque([-math.inf] * count, maxlen=count)
 
     @property
     def own_overload_seconds(self) -> float:
         return self._compute_delay(self._own_overload_end_time)
+
+    @property
+    def _has_many_pings(self) -> bool:
+        return self._ping_times[0] > self._clock.now - 1
 
     def compute_detection_delay(self) -> float:
         """Return what the largest known overload adds to a ping interval plus its timeout."""
@@ -61,7 +71,9 @@ class TransferDelays:
         if peer != self._own_index:
             health = self._table.ensure_record(peer)
             health.delay_end_time = self._extend_delay(health.delay_end_time, delay)
-        elif has_loss or self._ping_times[0] > self._clock.now - 1:
+            health.delay_time = self._clock.now
+        elif has_loss or self._has_many_pings:
+            self._own_sample_time = self._clock.now
             if not has_loss:
                 delay = min(delay, self.own_overload_seconds + MAX_OVERLOAD_STEP_SECONDS)
             self._own_overload_end_time = self._extend_delay(self._own_overload_end_time, delay)
@@ -69,6 +81,7 @@ class TransferDelays:
     def add_overload(self, peer: int, delay_seconds: float) -> None:
         health = self._table.ensure_record(peer)
         health.delay_end_time = self._extend_delay(health.delay_end_time, delay_seconds)
+        health.delay_time = self._clock.now
         health.overload_end_time = self._extend_delay(health.overload_end_time, delay_seconds)
         self._last_overload_end_time = max(self._last_overload_end_time, health.overload_end_time)
 
@@ -81,21 +94,30 @@ class TransferDelays:
         """Return the seconds to add to a timeout for `peer`."""
         if self._clock.now >= self._last_end_time:
             return 0.0
-        return self._compute_peer_delay(self._table.get_record(peer).delay_end_time)
+        health = self._table.get_record(peer)
+        return self._compute_peer_delay(health, health.delay_end_time)
 
     def get_overload_delay(self, peer: int) -> float:
         """Return the seconds to add to the interval of a periodic message to `peer`."""
         if self._clock.now >= self._last_end_time:
             return 0.0
-        return self._compute_peer_delay(self._table.get_record(peer).overload_end_time)
+        health = self._table.get_record(peer)
+        return self._compute_peer_delay(health, health.overload_end_time)
 
     def get_suspicion_delay(self, peer: int) -> float:
         """Like `get_delay`, but also allow for a queue that no transfer with this peer shows."""
         delay = min(DELAY_MULTIPLE * self._estimate_queue_seconds(peer), MAX_DELAY_SECONDS)
-        return max(delay, self.get_delay(peer))
+        health = self._table.get_record(peer)
+        is_stale = health.heard_time > health.delay_time + self._timing.demand_lease_seconds
+        end_time = -math.inf if is_stale else health.delay_end_time
+        return max(delay, self._compute_peer_delay(health, end_time))
 
-    def _compute_peer_delay(self, end_time: float) -> float:
-        return self._compute_delay(max(end_time, self._own_overload_end_time))
+    def _compute_peer_delay(self, health: PeerHealth, end_time: float) -> float:
+        """An overload that has ended still limits the pings, which would otherwise renew it."""
+        has_ended = health.heard_time > self._own_sample_time + self._timing.ping_timeout_seconds
+        if self._has_many_pings or not has_ended:
+            end_time = max(end_time, self._own_overload_end_time)
+        return self._compute_delay(end_time)
 
     def _compute_delay(self, end_time: float) -> float:
         return max(0.0, end_time - self._clock.now) * DECAY_SECONDS_PER_SECOND
