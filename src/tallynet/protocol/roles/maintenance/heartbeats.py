@@ -11,13 +11,8 @@ them. No root can ask an outbound-only peer, so that sends them while its root m
 
 import itertools
 import math
-import operator
-from collections import defaultdict
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
-from functools import reduce
+from collections.abc import Callable
 from random import Random
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -28,51 +23,15 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset, check_set_limit
-from tallynet.protocol.services.routing.blocked_proposers import MAX_BACKUP_PROPOSER_COUNT
+from tallynet.protocol.roles.maintenance.heartbeat_counts import (
+    BackupView,
+    Report,
+    ServedNode,
+    SubtreeCounter,
+)
+from tallynet.protocol.roles.maintenance.heartbeat_servers import HeartbeatServers
 
 MAX_NAMED_PEER_COUNT = 32  # unreachable peers in a reply, which every phone receives
-# Of a phone's parent. The limit keeps the phones of a large fleet from all dialling one server.
-MAX_DIALLED_CANDIDATE_COUNT = 8
-# So many outbound-only acceptors can all dial one server: a cell's leader has as many connections.
-MAX_DIALLING_PEER_COUNT = 128
-
-
-class _Report(NamedTuple):
-    positions: PeerSet  # of the reachable acceptors in the subtree
-    expiry: float
-    is_backup: bool
-
-
-class _BackupView(NamedTuple):
-    fleet_count: int
-    is_requesting: bool  # whether it asks for further copies
-    expiry: float
-
-
-@dataclass
-class _ServedNode:
-    """This peer's own node, or one for which heartbeats have addressed it as the server."""
-
-    node: int
-    fleet_count: int | None
-    report_deadline: float  # until then, a silent child counts as the last decision lists it
-    send_time: float  # of the next heartbeat
-    expiry: float = math.inf
-    reply_deadline: float = math.inf  # finite while the last heartbeat is unanswered
-    server: int | None = None  # of the parent node; None if every candidate is suspected
-    sent_count: int | None = None
-    count_time: float = -math.inf  # when a heartbeat last caused a count
-    unreachable: PeerSet = NO_PEERS  # the first of the fleet's, while it lacks a quorum
-    quorum_reason: str = ""  # as the root last reported it
-    primary_expiry: float = -math.inf  # of the last heartbeat that was no copy for a backup
-    needs_backups: bool = False  # according to `server`
-    server_view: tuple[int, PeerSet] | None = None  # its count, and the unreachable peers
-    is_quorum_denied: bool = False  # by the last reply of `server`, whatever a backup counts
-    denial_time: float = -math.inf  # from then a denial counts; the backups answer first
-    backups: list[int] = field(default_factory=list)  # that have been sent the last heartbeat
-    backup_views: dict[int, _BackupView] = field(default_factory=dict)
-    # By child node, then by sender.
-    reports: defaultdict[int, dict[int, _Report]] = field(default_factory=lambda: defaultdict(dict))
 
 
 class Heartbeats:
@@ -93,10 +52,11 @@ class Heartbeats:
         self._random = random
         self._history = history
         self._explain_quorum = explain_quorum
-        self._own: _ServedNode | None = None  # None while this peer is not registered
-        self._nodes: dict[int, _ServedNode] = {}
+        self._own: ServedNode | None = None  # None while this peer is not registered
+        self._nodes: dict[int, ServedNode] = {}
         self._is_server_missing, self._server_check_time = False, -math.inf  # of the root's tree
-        self._search_index = environment.identity.index  # of the last server that was tried
+        self._counter = SubtreeCounter(environment, detector, history)
+        self._servers = HeartbeatServers(environment, detector, random, history)
         self._start_height(fleet_count=None)
 
     @property
@@ -128,13 +88,13 @@ class Heartbeats:
         own = self._own
         if own is None or self.lacks_quorum or own.is_quorum_denied:
             return True
-        return own.server != next(self._iterate_servers(own))
+        return own.server != next(self._servers.iterate_servers(own))
 
     def find_unreachable_peers(self) -> PeerSet:
         """Return the acceptors that no heartbeat lists, if this peer serves the root."""
         if (root := self._nodes.get(ROOT_NODE)) is None:
             return NO_PEERS
-        return self._history.epoch.registry.acceptors - self._find_reachable_peers(root)
+        return self._history.epoch.registry.acceptors - self._counter.find_reachable_peers(root)
 
     def list_parents(self) -> list[int]:
         """Return the other peers to which this one sends heartbeats."""
@@ -163,7 +123,7 @@ class Heartbeats:
             self._start_height(fleet_count=None)
         if (own := self._own) is not None:
             send_time = own.send_time
-            self._send_heartbeat(own, self._find_server(own))
+            self._send_heartbeat(own, self._servers.find_server(own))
             own.send_time = send_time  # its random phase spreads the heartbeats of the fleet
 
     def handle_heartbeat(self, sender: int, heartbeat: Heartbeat, is_voting: bool) -> None:
@@ -178,7 +138,7 @@ class Heartbeats:
             if not heartbeat.is_backup:
                 served.primary_expiry = expiry
             previous = served.reports[heartbeat.node].get(sender)
-            served.reports[heartbeat.node][sender] = _Report(
+            served.reports[heartbeat.node][sender] = Report(
                 heartbeat.reachable, expiry, heartbeat.is_backup
             )
             if served is not self._own:
@@ -214,9 +174,7 @@ class Heartbeats:
             served.needs_backups, quorum_reason = reply.needs_backups, reply.quorum_reason
         elif sender in served.backups or reply.needs_backups:
             expiry = self._clock.now + self._timing.failover_timeout_seconds
-            served.backup_views[sender] = _BackupView(
-                reply.fleet_count, reply.needs_backups, expiry
-            )
+            served.backup_views[sender] = BackupView(reply.fleet_count, reply.needs_backups, expiry)
             if sender not in served.backups:  # it denies the quorum until it has the copy
                 self._send_copies(served)
         else:
@@ -232,7 +190,7 @@ class Heartbeats:
             else:
                 self._check_root(served)
 
-    def _check_root(self, root: _ServedNode) -> None:
+    def _check_root(self, root: ServedNode) -> None:
         if root.quorum_reason and not self._explain_quorum():  # a later poll has had a quorum
             self._count_as_root(root)
         if (
@@ -242,11 +200,11 @@ class Heartbeats:
         ):
             self._request_copies(root)
 
-    def _update_count(self, served: _ServedNode) -> None:
+    def _update_count(self, served: ServedNode) -> None:
         served.count_time = now = self._clock.now
         if served.node == ROOT_NODE:
             self._count_as_root(served)
-        elif served.sent_count not in (None, self._count_subtree(served)):
+        elif served.sent_count not in (None, self._counter.count_subtree(served)):
             served.send_time = min(served.send_time, now + self._timing.retry_delay_seconds)
             self._clock.schedule_check(served.send_time)
 
@@ -256,7 +214,8 @@ class Heartbeats:
         if (node := self._history.epoch.layout.get_node(self._identity.index)) is None:
             return
         own = self._own = self._ensure_node(node)
-        own.fleet_count, own.server = fleet_count, self._find_server(own)
+        own.is_own = True
+        own.fleet_count, own.server = fleet_count, self._servers.find_server(own)
         if previous is None:
             own.send_time = now + self._random.uniform(0, self._timing.heartbeat_interval_seconds)
         else:
@@ -266,34 +225,22 @@ class Heartbeats:
         if has_new_server and not self._identity.certificate.is_dialable:
             own.send_time = now
 
-    def _ensure_node(self, node: int, is_backup: bool = False) -> _ServedNode:
+    def _ensure_node(self, node: int, is_backup: bool = False) -> ServedNode:
         """A backup counts no silent child, which would hide a lost quorum."""
         if node not in self._nodes:
             now = self._clock.now
             report_deadline = now if is_backup else now + self._timing.failover_timeout_seconds
-            self._nodes[node] = _ServedNode(
+            self._nodes[node] = ServedNode(
                 node, self.reachable_count, report_deadline, send_time=now
             )
             self._clock.schedule_check(now)
         return self._nodes[node]
 
-    def _iterate_servers(self, served: _ServedNode) -> Iterator[int]:
-        epoch = self._history.epoch
-        if (parent := epoch.layout.tree.get_parent_node(served.node)) == ROOT_NODE:
-            return epoch.layout.iterate_proposers(epoch.height)
-        return epoch.layout.iterate_node_candidates(parent)
-
-    def _find_server(self, served: _ServedNode) -> int | None:
-        return self._detector.find_unsuspected(self._iterate_servers(served))
-
-    def _check_server(self, served: _ServedNode) -> None:
+    def _check_server(self, served: ServedNode) -> None:
         """Watch candidates only after a failure, since a watch wakes the peer on every tick."""
-        server, now = self._find_server(served), self._clock.now
+        server, now = self._servers.find_server(served), self._clock.now
         if server != served.server or now >= served.send_time:
-            self._ping_skipped_servers(served, server)
-            self._ping_omitted_servers(served)
-            if server is None and not self._identity.certificate.is_dialable:
-                self._ping_next_servers()
+            self._servers.ping_missing_servers(served, server)
             self._send_heartbeat(served, server)
         self._clock.schedule_check(served.send_time)
         if server is not None and self._clock.check_deadline(served.reply_deadline):
@@ -301,47 +248,10 @@ class Heartbeats:
                 served.reply_deadline = math.inf
             else:
                 self._detector.ping_peers([server])
-                self._detector.select_peer(self._iterate_servers(served))
+                self._detector.select_peer(self._servers.iterate_servers(served))
 
-    def _ping_skipped_servers(self, served: _ServedNode, server: int | None) -> None:
-        """Look for the first candidate and one other, so that a long outage stays cheap.
-
-        A broadcast takes the first that runs, which cannot dial an outbound-only peer. So such a
-        peer looks for each of them, unless it is offline.
-        """
-        candidates = self._iterate_servers(served)
-        if skipped := list(itertools.takewhile(lambda peer: peer != server, candidates)):
-            if server is None or self._identity.certificate.is_dialable:
-                skipped = [skipped[0], self._random.choice(skipped)]
-            if server is not None and served is not self._own:  # a substitute may serve many nodes
-                skipped = [self._random.choice(skipped)]
-            for peer in dict.fromkeys(skipped):
-                self._detector.send_ping(peer)
-
-    def _ping_next_servers(self) -> None:
-        """Try each in turn: a survivor may lack this peer's decisions, and cannot dial it."""
-        servers = list(self._history.epoch.registry.servers)
-        for _ in servers[:MAX_DIALLED_CANDIDATE_COUNT]:
-            self._search_index += 1
-            self._detector.send_ping(servers[self._search_index % len(servers)])
-
-    def _ping_omitted_servers(self, served: _ServedNode) -> None:
-        """Such a server may reach no other one, and its polls cannot dial an outbound-only peer."""
-        layout, member = self._history.epoch.layout, self._identity.certificate
-        omitted = layout.absent & layout.fleet_rule.servers
-        if omitted and not member.is_dialable:
-            for peer in self._list_dialled_candidates(served, omitted):
-                if peer in omitted:
-                    self._detector.send_ping(peer)
-
-    def _list_dialled_candidates(self, served: _ServedNode, omitted: PeerSet) -> list[int]:
-        registry = self._history.epoch.registry
-        if len(registry.acceptors - registry.servers) <= MAX_DIALLING_PEER_COUNT:
-            return self._random.sample([*omitted], min(len(omitted), MAX_DIALLED_CANDIDATE_COUNT))
-        return list(dict.fromkeys(self._iterate_servers(served)))[:MAX_DIALLED_CANDIDATE_COUNT]
-
-    def _send_heartbeat(self, served: _ServedNode, server: int | None) -> None:
-        now, count = self._clock.now, self._count_subtree(served)
+    def _send_heartbeat(self, served: ServedNode, server: int | None) -> None:
+        now, count = self._clock.now, self._counter.count_subtree(served)
         deadline = now + self._timing.ping_interval_seconds
         if server == served.server:
             deadline = min(deadline, served.reply_deadline)
@@ -357,41 +267,24 @@ class Heartbeats:
             self._outbox.send_message(server, self._build_heartbeat(served, is_backup=False))
             self._send_copies(served)
 
-    def _send_copies(self, served: _ServedNode) -> None:
+    def _send_copies(self, served: ServedNode) -> None:
         served.backups = self._select_backups(served)
         for backup in served.backups:
             self._outbox.send_message(backup, self._build_heartbeat(served, is_backup=True))
 
-    def _build_heartbeat(self, served: _ServedNode, is_backup: bool) -> Heartbeat:
+    def _build_heartbeat(self, served: ServedNode, is_backup: bool) -> Heartbeat:
         subtree = Subset.from_subtree(self._history.epoch.layout, served.node)
-        positions = subtree.pack_set(self._find_reachable_peers(served))
+        positions = subtree.pack_set(self._counter.find_reachable_peers(served))
         return Heartbeat(self._history.height, served.node, positions, is_backup)
 
-    def _select_backups(self, served: _ServedNode) -> list[int]:
+    def _select_backups(self, served: ServedNode) -> list[int]:
         views, member = served.backup_views.items(), self._identity.certificate
         backups = [p for p, view in views if view.is_requesting and self._clock.now < view.expiry]
         if served.is_quorum_denied or (served.needs_backups and not member.is_dialable):
-            backups += self._select_next_candidates(served)
+            backups += self._servers.select_next_candidates(served)
         return [peer for peer in dict.fromkeys(backups) if peer != served.server]
 
-    def _select_next_candidates(self, served: _ServedNode) -> list[int]:
-        """Return the unsuspected candidates after the server. A phone pings a skipped one."""
-        backups: list[int] = []
-        skipped = []
-        for peer in itertools.dropwhile(
-            lambda p: p != served.server, self._iterate_servers(served)
-        ):
-            if peer in self._detector.suspected:
-                skipped.append(peer)
-            elif peer != served.server and peer not in backups:
-                backups.append(peer)
-                if len(backups) == MAX_BACKUP_PROPOSER_COUNT:
-                    break
-        if skipped and not self._identity.certificate.is_dialable:  # a root can ask a server
-            self._detector.send_ping(self._random.choice(skipped))
-        return backups
-
-    def _merge_counts(self, served: _ServedNode, quorum_reason: str) -> None:
+    def _merge_counts(self, served: ServedNode, quorum_reason: str) -> None:
         """Adopt the server's count, unless only a backup has found a quorum."""
         if served.server_view is None:
             return
@@ -407,7 +300,7 @@ class Heartbeats:
         self._set_fleet_count(served, count, unreachable, quorum_reason)
 
     def _build_reply(
-        self, served: _ServedNode, child: int, recipient: int, is_backup: bool
+        self, served: ServedNode, child: int, recipient: int, is_backup: bool
     ) -> HeartbeatReply:
         epoch, count, unreachable = self._history.epoch, served.fleet_count, served.unreachable
         # A phone may be the only child of this root. It passes no count on, so none can circulate.
@@ -431,16 +324,18 @@ class Heartbeats:
         root = self._nodes.get(ROOT_NODE)
         return root is not None and self._clock.now <= root.primary_expiry
 
-    def _is_quorum_expiring(self, root: _ServedNode) -> bool:
+    def _is_quorum_expiring(self, root: ServedNode) -> bool:
         """Return whether the quorum needs children without a report, which soon stop counting."""
         time = root.report_deadline - self._timing.heartbeat_interval_seconds
         if self._clock.now >= root.report_deadline or not self._clock.check_deadline(time):
             return False
         children = self._history.epoch.layout.tree.get_child_nodes(ROOT_NODE)
-        reported = (child for child in children if self._list_reports(root, child))
-        return self._is_below_quorum(sum(len(self._select_positions(root, c)) for c in reported))
+        reported = (child for child in children if self._counter.list_reports(root, child))
+        return self._is_below_quorum(
+            sum(len(self._counter.select_positions(root, c)) for c in reported)
+        )
 
-    def _request_copies(self, root: _ServedNode) -> None:
+    def _request_copies(self, root: ServedNode) -> None:
         """Ask the servers that may report to another root."""
         epoch, root.send_time = (
             self._history.epoch,
@@ -448,7 +343,7 @@ class Heartbeats:
         )
         for child in epoch.layout.tree.get_child_nodes(ROOT_NODE):
             owner = epoch.layout.ranked[child]
-            if epoch.is_server(owner) and owner not in self._list_reports(root, child):
+            if epoch.is_server(owner) and owner not in self._counter.list_reports(root, child):
                 self._outbox.send_message(
                     owner, self._build_reply(root, child, owner, is_backup=True)
                 )
@@ -461,17 +356,19 @@ class Heartbeats:
             self._is_server_missing = bool(servers & self.find_unreachable_peers())
         return self._is_server_missing
 
-    def _count_as_root(self, served: _ServedNode) -> None:
+    def _count_as_root(self, served: ServedNode) -> None:
         """Take the subtree of `served` for all that is reachable."""
-        count, unreachable = self._count_subtree(served), NO_PEERS
+        count, unreachable = self._counter.count_subtree(served), NO_PEERS
         if self._is_below_quorum(count):
-            missing = self._history.epoch.registry.acceptors - self._find_reachable_peers(served)
+            missing = self._history.epoch.registry.acceptors - self._counter.find_reachable_peers(
+                served
+            )
             unreachable = PeerSet.from_indices(itertools.islice(missing, MAX_NAMED_PEER_COUNT))
         quorum_reason = self._explain_quorum() if served.node == ROOT_NODE else ""
         self._set_fleet_count(served, count, unreachable, quorum_reason)
 
     def _set_fleet_count(
-        self, served: _ServedNode, count: int | None, unreachable: PeerSet, quorum_reason: str
+        self, served: ServedNode, count: int | None, unreachable: PeerSet, quorum_reason: str
     ) -> None:
         """A change goes down with the next replies, or at once if the quorum is lost or back."""
         was_below_quorum, served.fleet_count = self._is_below_quorum(served.fleet_count), count
@@ -480,60 +377,10 @@ class Heartbeats:
         if is_trusted_again or was_below_quorum != self._is_below_quorum(count):
             self._outbox.notify_progress()
             for child in served.reports:
-                for sender, report in self._list_reports(served, child).items():
+                for sender, report in self._counter.list_reports(served, child).items():
                     reply = self._build_reply(served, child, sender, report.is_backup)
                     self._outbox.send_message(sender, reply)
 
     def _is_below_quorum(self, count: int | None) -> bool:
         epoch = self._history.epoch
         return count is not None and count < epoch.registry.compute_decision_quorum(epoch.settings)
-
-    def _list_reports(self, served: _ServedNode, child: int) -> dict[int, _Report]:
-        """Return the unexpired reports by sender, and discard the others."""
-        now, reports = self._clock.now, served.reports[child]
-        for sender in [sender for sender, report in reports.items() if now > report.expiry]:
-            if not self._is_heartbeat_delayed(sender, reports[sender].expiry):
-                del reports[sender]
-        return reports
-
-    def _is_heartbeat_delayed(self, peer: int, deadline: float) -> bool:
-        """Return whether a heartbeat that has missed `deadline` may still wait behind data."""
-        delay = self._detector.delays.get_delay(peer)
-        time = self._clock.now - delay
-        was_heard = self._detector.was_heard_since(
-            peer, time - self._timing.failover_timeout_seconds
-        )
-        return delay > 0 and (time < deadline or was_heard)
-
-    def _is_lost(self, peer: int) -> bool:
-        """The packet loss of an overloaded link breaks connections to peers that are running."""
-        loss = self._detector.get_disconnection(peer)
-        return loss is None or self._clock.now >= loss.time + self._detector.delays.get_delay(peer)
-
-    def _count_subtree(self, served: _ServedNode) -> int:
-        children = self._history.epoch.layout.tree.get_child_nodes(served.node)
-        counts = (len(self._select_positions(served, child)) for child in children)
-        return (served is self._own) + sum(counts)
-
-    def _find_reachable_peers(self, served: _ServedNode) -> PeerSet:
-        layout = self._history.epoch.layout
-        peers = PeerSet.from_indices([self._identity.index] if served is self._own else [])
-        for child in layout.tree.get_child_nodes(served.node):
-            if positions := self._select_positions(served, child):
-                peers |= Subset.from_subtree(layout, child).unpack_set(positions)
-        return peers
-
-    def _select_positions(self, served: _ServedNode, child: int) -> PeerSet:
-        """Return the positions of the reachable acceptors in the subtree of `child`."""
-        layout, suspected = self._history.epoch.layout, self._detector.suspected
-        owner = layout.ranked[child]
-        if owner in suspected and self._is_lost(owner) and not layout.tree.get_child_nodes(child):
-            return NO_PEERS
-        if reports := self._list_reports(served, child):
-            # A child that does not reach the owner reports to a substitute.
-            senders = [peer for peer in reports if peer not in suspected] or reports
-            return reduce(operator.or_, (reports[peer].positions for peer in senders))
-        deadline = served.report_deadline
-        if self._clock.now >= deadline and not self._is_heartbeat_delayed(owner, deadline):
-            return NO_PEERS
-        return Subset.from_subtree(layout, child).pack_set(layout.reachable)
