@@ -13,6 +13,8 @@ PING_BACKOFF_SHARE = 1 / 30
 # A set that changes with each visit is sent whole, so its rate is limited in bytes: each 8 s for
 # 1,000,000 phones. The bitmaps of up to 32,000 indices are exempt.
 SET_BYTES_PER_SECOND, UNLIMITED_SET_BYTES = 16_000, 4_096
+# The shortest time for which a forwarder of a tree collects messages. It is no timeout.
+MIN_BATCH_DELAY_SECONDS = 0.05
 
 # Every ordering that progress depends on.
 _ASCENDING_SEQUENCES = (

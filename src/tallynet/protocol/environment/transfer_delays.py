@@ -17,7 +17,6 @@ from tallynet.protocol.environment.health import HealthTable, PeerHealth
 from tallynet.protocol.environment.timing import Timing
 
 DELAY_MULTIPLE = 2  # a request and its answer each wait in a queue
-MAX_DELAY_SECONDS = 30.0
 # A link that was slow for one phase of a round is slow for the next, so the delay ends gradually.
 DECAY_SECONDS_PER_SECOND = 0.25
 # Peers with slow links look like an overload. So without packet loss, its delay grows only while
@@ -106,7 +105,10 @@ class TransferDelays:
 
     def get_suspicion_delay(self, peer: int) -> float:
         """Like `get_delay`, but also allow for a queue that no transfer with this peer shows."""
-        delay = min(DELAY_MULTIPLE * self._estimate_queue_seconds(peer), MAX_DELAY_SECONDS)
+        delay = min(
+            DELAY_MULTIPLE * self._estimate_queue_seconds(peer),
+            self._timing.failover_timeout_seconds,
+        )
         health = self._table.get_record(peer)
         is_stale = health.heard_time > health.delay_time + self._timing.demand_lease_seconds
         end_time = -math.inf if is_stale else health.delay_end_time
@@ -124,7 +126,9 @@ class TransferDelays:
 
     def _extend_delay(self, end_time: float, delay_seconds: float) -> float:
         """Return `end_time`, or the later one of a delay that is `delay_seconds` now."""
-        duration = min(delay_seconds, MAX_DELAY_SECONDS) / DECAY_SECONDS_PER_SECOND
+        duration = (
+            min(delay_seconds, self._timing.failover_timeout_seconds) / DECAY_SECONDS_PER_SECOND
+        )
         end_time = max(end_time, self._clock.now + duration)
         self._last_end_time = max(self._last_end_time, end_time)
         return end_time

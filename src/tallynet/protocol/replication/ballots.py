@@ -6,9 +6,6 @@ from random import Random
 from tallynet.consensus.messages import Ballot
 from tallynet.protocol.environment.environment import Environment
 
-# A competing leader needs time to send the labels to every peer: 12 s or more on a slow link.
-MAX_BACKOFF_SECONDS = 45.0
-
 
 class Ballots:
     def __init__(
@@ -49,7 +46,7 @@ class Ballots:
         The pre-vote finds a competitor that is at work, unless partial links hide it.
         """
         is_duel = self._was_preempted and needs_backoff
-        min_delay = min(2 * phase_seconds, MAX_BACKOFF_SECONDS) if is_duel else 0.0
+        min_delay = min(2 * phase_seconds, self._timing.job_timeout_seconds) if is_duel else 0.0
         # The competing leader starts up to one ballot per poll interval while this process waits.
         margin = math.ceil((min_delay + self._backoff) / self._timing.poll_interval_seconds) + 1
         self._highest_counter = higher_ballot.counter + margin
@@ -57,7 +54,7 @@ class Ballots:
         if is_duel:
             self.delay_ballot()
             self.start_time += min_delay
-        self._backoff = min(2 * self._backoff, MAX_BACKOFF_SECONDS)
+        self._backoff = min(2 * self._backoff, self._timing.job_timeout_seconds)
         self._was_preempted = True
 
     def reset_backoff(self) -> None:

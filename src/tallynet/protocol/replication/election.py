@@ -31,7 +31,7 @@ from tallynet.protocol.messages.election import (
     Priority,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
+from tallynet.protocol.replication.ballots import Ballots
 from tallynet.protocol.replication.pre_vote import ELECTOR_COUNT, PreVote
 from tallynet.protocol.replication.role_requests import RoleRequests
 
@@ -343,7 +343,7 @@ class Election:
             priority = Priority.POLLING
         if priority is Priority.POLLING and request.priority is Priority.REQUIRED:
             self._refusal_time = min(self._refusal_time, self._clock.now)
-            if self._clock.now > self._refusal_time + MAX_BACKOFF_SECONDS:
+            if self._clock.now > self._refusal_time + self._timing.job_timeout_seconds:
                 priority = Priority.NONE  # it may poll for ever, without the means to decide
         if self._is_elected or (self._is_informed and self._is_first):
             priority = max(priority, Priority.LEADER)

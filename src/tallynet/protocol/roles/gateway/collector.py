@@ -18,7 +18,7 @@ from tallynet.protocol.messages.gateway import SignatureReply, SignatureRequest
 from tallynet.protocol.roles.gateway.answers import CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.request_batcher import BATCH_INTERVAL_SECONDS, RequestBatcher
-from tallynet.protocol.roles.gateway.tunnel import RETRY_DELAY_SECONDS, Tunnel
+from tallynet.protocol.roles.gateway.tunnel import Tunnel
 from tallynet.voter_protocol.bodies import Admission
 from tallynet.voter_protocol.certificates import Signature, Signed
 from tallynet.voter_protocol.fields import FormatError
@@ -110,7 +110,7 @@ class CertificateCollector:
                 signers = self._history.keyring.listed_servers
                 timeout = delay + self._detector.delays.find_max_delay(signers)
                 if self._clock.now < send_time + (
-                    RETRY_DELAY_SECONDS if self._needs_tunnel else timeout
+                    self._timing.initial_hedge_timeout_seconds if self._needs_tunnel else timeout
                 ):
                     return
                 delay = min(2 * delay, timing.max_retry_delay_seconds)

@@ -29,8 +29,6 @@ from tallynet.protocol.records.serialization import RemoteProtocolError, encode_
 from tallynet.voter_protocol.keys import SigningKey, verify_signature
 
 Content = PhoneAdmissions | SignatureRequest | SignatureReply
-RETRY_DELAY_SECONDS = 1.0  # for which an intermediary is tried that has delivered nothing
-ROUTE_LIFETIME_SECONDS = 4.0  # after the last message that an intermediary has delivered
 
 _CONTEXT = b"TLY1TUNL"  # no statement has it
 _DECODER = msgspec.msgpack.Decoder(Content)
@@ -62,6 +60,7 @@ class Tunnel:
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
+        self._timing = environment.identity.timing
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._detector = detector
@@ -110,7 +109,9 @@ class Tunnel:
             content = _DECODER.decode(message.content)
         except msgspec.DecodeError as error:
             raise RemoteProtocolError(f"the content from server {source}: {error}") from error
-        self._routes[source] = _Route(sender, self._clock.now + ROUTE_LIFETIME_SECONDS, True)
+        self._routes[source] = _Route(
+            sender, self._clock.now + self._timing.ping_timeout_seconds, True
+        )
         deliver(source, content)
 
     def _select_intermediary(self, destination: int) -> int | None:
@@ -119,7 +120,9 @@ class Tunnel:
             acceptors = self._history.epoch.registry.acceptors
             peers = [peer for peer in self._detector.list_heard_peers() if peer in acceptors]
             intermediary = self._random.choice(peers) if peers else None
-            self._routes[destination] = _Route(intermediary, self._clock.now + RETRY_DELAY_SECONDS)
+            self._routes[destination] = _Route(
+                intermediary, self._clock.now + self._timing.initial_hedge_timeout_seconds
+            )
         return self._routes[destination].intermediary
 
     def _build_signed_bytes(self, source: int, destination: int, content: bytes) -> bytes:

@@ -17,8 +17,6 @@ from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
 from tallynet.protocol.services.tallying.height_states import HeightStates
 
-RETRY_DELAY_SECONDS = 1.0
-
 
 def answer_vector_request(
     environment: Environment,
@@ -99,7 +97,9 @@ class VectorSearches:
                 if search.height != history.height:
                     search.height, search.unanswered = history.height, self._find_sources(key[0])
                 for peer in search.unanswered or ():
-                    if search.request.is_due(peer, (peer, history.height), RETRY_DELAY_SECONDS):
+                    if search.request.is_due(
+                        peer, (peer, history.height), self._timing.initial_hedge_timeout_seconds
+                    ):
                         self._outbox.send_message(peer, PhoneVectorRequest(history.height, *key))
 
     def _find_sources(self, voter: int) -> PeerSet:

@@ -21,14 +21,13 @@ from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.timing import compute_set_interval
+from tallynet.protocol.environment.timing import MIN_BATCH_DELAY_SECONDS, compute_set_interval
 from tallynet.protocol.messages.history import ConfirmationReply, ConfirmationRequest
 from tallynet.protocol.records.confirmations import EMPTY_STATE, ConfirmationState
 from tallynet.protocol.replication.finality import Finality
 
 # New confirmations are collected for this share of the time that the phase has lasted.
 BATCH_DELAY_SHARE = 0.25
-MIN_BATCH_DELAY_SECONDS = 0.05
 
 
 @dataclass(slots=True)

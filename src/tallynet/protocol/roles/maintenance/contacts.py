@@ -8,8 +8,6 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 
 CONTACTS_PER_STEP = 8
-FIRST_DELAY_SECONDS = 2.0  # normally enough to catch up from a member of the genesis
-MAX_DELAY_SECONDS = 16.0
 
 
 class ContactSearch:
@@ -26,11 +24,12 @@ class ContactSearch:
         contacts: Sequence[int],
     ) -> None:
         self._clock = environment.clock
+        self._timing = environment.identity.timing
         self._detector = detector
         self._history = history
         self._contact_count = len(contacts)
         self._contacts = itertools.cycle(contacts)
-        self._delay = FIRST_DELAY_SECONDS
+        self._delay = self._timing.retry_delay_seconds
         self._ping_time = self._clock.now + self._delay
 
     def check_timeouts(self, is_ready: bool) -> None:
@@ -41,6 +40,6 @@ class ContactSearch:
             unknown = filter(self._history.epoch.registry.is_unused_index, candidates)
             for contact in itertools.islice(unknown, CONTACTS_PER_STEP):
                 self._detector.send_ping(contact)
-            self._delay = min(2 * self._delay, MAX_DELAY_SECONDS)
+            self._delay = min(2 * self._delay, self._timing.max_retry_delay_seconds)
             self._ping_time = self._clock.now + self._delay
             self._clock.schedule_check(self._ping_time)

@@ -42,7 +42,6 @@ MAX_GAIN_OVER_BOUND = 8.0
 UNCONVERGED_GAIN_OVER_BOUND = 3.0
 # An inconclusive measurement is repeated with exponential backoff, and only at a later height, so
 # that an idle network sends nothing.
-FIRST_RETRY_DELAY_SECONDS = 5.0
 RETRY_BACKOFF_FACTOR = 4
 
 
@@ -105,7 +104,7 @@ class UplinkMeter:
         self._measured_kbps = 0
         self._registered_kbps = min(environment.identity.certificate.uplink_kbps, MAX_KBPS)
         self._retry_time = math.inf
-        self._retry_delay_seconds = FIRST_RETRY_DELAY_SECONDS
+        self._retry_delay_seconds = self._timing.max_retry_delay_seconds
 
     def handle_reply(self, sender: int, request_id: int) -> None:
         if (measurement := self._measurement) is None:
@@ -211,7 +210,7 @@ class UplinkMeter:
         if self._measured_kbps:
             self._outbox.count_mark(Mark.UPLINK_CORRECTED)
         if is_conclusive:
-            self._retry_delay_seconds = FIRST_RETRY_DELAY_SECONDS
+            self._retry_delay_seconds = self._timing.max_retry_delay_seconds
         else:
             delay = min(interval, self._retry_delay_seconds)
             self._retry_time = self._clock.now + delay

@@ -33,7 +33,7 @@ from tallynet.protocol.records.decision import (
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
-from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
+from tallynet.protocol.replication.ballots import Ballots
 from tallynet.protocol.replication.election import Election
 from tallynet.protocol.roles.proposer.close_requester import CloseRequester
 from tallynet.protocol.roles.proposer.decision_builder import DecisionBuilder
@@ -421,7 +421,7 @@ class Proposer:
 
     def _is_accept_in_progress(self, reply: RelayReply) -> bool:
         """An Accept is costly to repeat, and can be chosen although some acceptors refuse it."""
-        is_recent = self._clock.now < self._request_time + MAX_BACKOFF_SECONDS
+        is_recent = self._clock.now < self._request_time + self._timing.job_timeout_seconds
         return reply.is_accept and not reply.is_complete and is_recent
 
     def _abandon_ballot(self) -> None:

@@ -29,7 +29,6 @@ from tallynet.protocol.records.ledger import release_batches
 RECOVERY_REASON = "the operator has recovered the network without a quorum"
 QUORUM_REFUSAL = "the network has a quorum"
 MAX_LISTED_PEER_COUNT = 20
-ORDER_LEASE_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -44,6 +43,7 @@ class RecoveryPlan:
 class Recovery:
     def __init__(self, environment: Environment, epoch: Epoch) -> None:
         self._clock = environment.clock
+        self._timing = environment.identity.timing
         self._outbox = environment.outbox
         self._settings = epoch.settings
         self._epoch = epoch
@@ -65,7 +65,7 @@ class Recovery:
             quorum = count_decision_quorum(len(members), self._settings.quorum_percent)
             self.rule = RecoveryRule(members, 0, quorum, servers=fleet_rule.servers & members)
             self._plan, self.obstacle = plan, ""
-        self._expiry = self._clock.now + ORDER_LEASE_SECONDS
+        self._expiry = self._clock.now + self._timing.ping_interval_seconds
         return is_new
 
     def check_poll(self, leader: Leader, unreachable: PeerSet, history_source: int | None) -> bool:

@@ -35,8 +35,6 @@ from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
 
-# The longest time for which a slow upload keeps its delegate from being suspected, in seconds.
-MAX_PING_DELAY_SECONDS = 60.0
 MAX_HEDGED_UPLOAD_COUNT = 2
 # An overload fails all delegates at once, and the leader of a large cell cannot replace them. So
 # a voter turns to it only after one failed delegate for each so many holders.
@@ -134,7 +132,9 @@ class Uploader:
         # A ping to the delegate waits behind the upload. The link may be slower than its hint, so
         # the ping delay doubles with each upload.
         seconds = estimate_upload_seconds(self._member, upload.byte_count)
-        ping_delay_seconds = min(seconds * 2 ** min(self._upload_count, 10), MAX_PING_DELAY_SECONDS)
+        ping_delay_seconds = min(
+            seconds * 2 ** min(self._upload_count, 10), self._timing.job_timeout_seconds
+        )
         self._detector.delay_ping(delegate, ping_delay_seconds)
         if delegate != self._full_upload_delegate:  # a repetition must not postpone the timeout
             self._arrival_time = self._clock.now + ping_delay_seconds
@@ -196,7 +196,7 @@ class Uploader:
         if is_shared and seconds < self._detector.hedge_timeout_seconds:
             copy = self._encode_upload(pair[1], full_upload, vector)
             seconds = estimate_upload_seconds(self._member, copy.byte_count)
-            lead = round(1000 * min(seconds, MAX_PING_DELAY_SECONDS))
+            lead = round(1000 * min(seconds, self._timing.job_timeout_seconds))
             self._outbox.send_message(delegate, replace(upload, share=Share(pair[1], True, lead)))
             self._outbox.send_message(pair[1], replace(copy, share=Share(delegate, False, lead)))
         else:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import PendingRequest
+from tallynet.protocol.environment.timing import MIN_BATCH_DELAY_SECONDS
 from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.services.membership.pending_changes import (
     MAX_PHONES_PER_DECISION,
@@ -20,16 +21,14 @@ from tallynet.protocol.services.membership.pending_changes import (
 )
 from tallynet.protocol.services.membership.requested_batches import attach_batches, extract_batches
 
-# Each message has all changes. The first leaves at once, since a height can be short, and the delay
-# before each further one doubles from this value.
-FIRST_BATCH_DELAY_SECONDS = 0.05
-
 
 @dataclass
 class _Level:
     pending_request: PendingRequest
     send_time: float  # the earliest for changed requests
-    batch_delay: float = FIRST_BATCH_DELAY_SECONDS
+    # Each message has all changes. The first leaves at once, since a height can be short, and the
+    # delay before each further one doubles.
+    batch_delay: float = MIN_BATCH_DELAY_SECONDS
     has_unsent_change: bool = False
     # By sender, with its arrival time.
     requests: dict[int, tuple[ChangeRequest, float]] = field(default_factory=dict)

@@ -14,6 +14,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import PendingRequest
+from tallynet.protocol.environment.timing import MIN_BATCH_DELAY_SECONDS
 from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
 from tallynet.protocol.replication.freshness_requests import FreshnessRequests
 from tallynet.protocol.services.routing.blocked_proposers import (
@@ -25,7 +26,6 @@ from tallynet.protocol.services.routing.router import Router
 # New requests are collected for this share of the time that the oldest one has waited, so a fleet
 # that takes minutes to start sends few of them.
 BATCH_DELAY_PERCENT = 25
-MIN_BATCH_DELAY_SECONDS = 0.05
 
 
 @dataclass

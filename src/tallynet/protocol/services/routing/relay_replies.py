@@ -16,14 +16,12 @@ PARTIAL_REPLY_DELAY_SECONDS = 0.04
 # The same, once half of its subtree has accepted. All subtrees advance alike, so a quorum is near.
 QUORUM_REPLY_DELAY_SECONDS = 0.008
 POLL_REPLY_DELAY_SHARE = 0.5  # of the time that a Prepare has taken so far, if that is longer
-# A node that is still receiving chunks says so at this interval. Its parent's pings wait behind
-# them, so the parent would otherwise suspect it, or send the chunks again.
-PROGRESS_REPLY_DELAY_SECONDS = 1.0
 
 
 class RelayReplies:
     def __init__(self, environment: Environment, epoch: Epoch) -> None:
         self._clock = environment.clock
+        self._timing = environment.identity.timing
         self._height = epoch.height
         self._tree = epoch.layout.tree
 
@@ -39,12 +37,12 @@ class RelayReplies:
         else:
             # A poll can wait for many handshakes, and each partial reply repeats the earlier ones.
             age = self._clock.now - broadcast.start_time
-            delay = min(age * POLL_REPLY_DELAY_SHARE, PROGRESS_REPLY_DELAY_SECONDS)
+            delay = min(age * POLL_REPLY_DELAY_SHARE, self._timing.poll_interval_seconds)
             self._schedule_reply(broadcast, max(delay, PARTIAL_REPLY_DELAY_SECONDS))
 
     def handle_partial_request(self, broadcast: Broadcast) -> None:
-        """Further chunks are missing."""
-        self._schedule_reply(broadcast, PROGRESS_REPLY_DELAY_SECONDS)
+        """Further chunks are missing. The parent's pings wait behind them, so it is told that."""
+        self._schedule_reply(broadcast, self._timing.poll_interval_seconds)
 
     def send_reply(self, broadcast: Broadcast) -> None:
         broadcast.reply_time = math.inf

@@ -16,13 +16,12 @@ from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.timing import MIN_BATCH_DELAY_SECONDS
 from tallynet.protocol.messages.reports import CellReport, CloseRequest, InputLost, RouteRefused
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.services.routing.cell_reports import merge_reports
 from tallynet.protocol.services.routing.router import Router
 
-# The minimum time between two reports of one node, if more than the admitted votes have changed.
-STATE_REPORT_INTERVAL_SECONDS = 0.05
 # Otherwise, so many children of a node report in each `Timing.retry_delay_seconds`.
 PROGRESS_REPORT_COUNT = 2
 
@@ -179,7 +178,7 @@ class ReportForwarder:
         destination = (recipient, self._detector.get_session(recipient))
         if destination != merged.destination:
             merged.destination, merged.unsent, merged.has_unsent_change = destination, state, True
-        interval = STATE_REPORT_INTERVAL_SECONDS
+        interval = MIN_BATCH_DELAY_SECONDS
         if not merged.has_unsent_change:
             interval = self._compute_progress_interval(node)
         if merged.unsent is not None and self._clock.check_deadline(merged.send_time + interval):
