@@ -62,7 +62,8 @@ class FreshnessRequester:
         if request.level < self._router.top_level:
             self._forwarder.handle_request(sender, request)
             is_leader = request.level == 0 and self._epoch.is_server(self._index)
-            if is_leader and self._forwarder.has_blocked_proposer:
+            proposers = self._proposer.election.iterate_candidates()
+            if is_leader and any(map(self._detector.is_blocked, proposers)):
                 refusal = RouteRefused(self._epoch.height, 0, NO_PEERS, is_from_leader=True)
                 self._outbox.send_message(sender, refusal)
         else:

@@ -34,7 +34,7 @@ class ReportRouting:
     ) -> None:
         self._outbox = services.environment.outbox
         self._heartbeats = services.heartbeats
-        self._forwarder = services.forwarder
+        self._detector = services.detector
         self._router = router
         self._cell_leader = cell_leader
         self._report_forwarder = report_forwarder
@@ -77,9 +77,9 @@ class ReportRouting:
         if refusal.proposer is None:
             self._router.check_address(refusal.level, refusal.cells)
         else:
-            self._forwarder.handle_blocked_proposer(refusal.proposer)
+            self._detector.record_blocked_proposer(refusal.proposer)
         if refusal.proposer is not None and refusal.level == 0:
-            self._cell_leader.handle_blocked_proposer(refusal.proposer)
+            self._cell_leader.handle_blocked_proposer()
         elif refusal.proposer is None and refusal.level == self._router.top_level:
             self._proposer.supervisor.handle_unreachable_cells(refusal.cells)
         else:

@@ -11,6 +11,8 @@ from tallynet.protocol.environment.peer_monitor import PeerMonitor
 
 # So many candidates are pinged behind a late one, and one more for each that has been skipped.
 LOOKAHEAD_COUNT = 3
+# If the fleet has no quorum, every proposer is blocked, and each one that is asked polls all peers.
+MAX_BACKUP_PROPOSER_COUNT = 2
 
 
 class FailureDetector(PeerMonitor):
@@ -76,6 +78,14 @@ class FailureDetector(PeerMonitor):
         iterator = iter(candidates)
         preferred = [*itertools.islice(iterator, 1), *([] if current is None else [current])]
         return self.select_peer(itertools.chain(preferred, iterator), wait_start)
+
+    def record_blocked_proposer(self, peer: int) -> None:
+        self._table.ensure_record(peer).refusal_time = self._clock.now
+
+    def is_blocked(self, peer: int) -> bool:
+        """Return whether the proposer `peer` finds no quorum. It repeats that while it is true."""
+        expiry = self._table.get_record(peer).refusal_time + self._timing.max_request_gap_seconds
+        return self._clock.now < expiry
 
     def ping_predecessors(self, candidates: Iterable[int]) -> None:
         """Use a short timeout for the candidates before this peer: another peer suspects them."""

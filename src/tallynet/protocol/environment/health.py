@@ -106,6 +106,7 @@ class PeerHealth:
     label_expiry: float = -math.inf  # until then, it lacks the labels
     path_check: PathCheck = _NO_PATH_CHECK
     is_flapping: bool = False  # its path is checked once it is watched
+    refusal_time: float = -math.inf  # when it last answered that it finds no quorum as a proposer
     # When the allowances for a slow link have decayed; see transfer_delays.py.
     delay_end_time: float = -math.inf
     delay_time: float = -math.inf  # of the last sample

@@ -249,8 +249,8 @@ class CellLeader:
         if (voter := sender if request.is_own else request.voter) is not None:
             self._tracker.withdraw_announcement(voter, sender)
 
-    def handle_blocked_proposer(self, proposer: int) -> None:
-        self._reports.blocked_proposers.add_proposer(proposer)
+    def handle_blocked_proposer(self) -> None:
+        self._reports.has_refusal = True
 
     def handle_close_request(self, sender: int, request: CloseRequest) -> None:
         self._closing.advance_stage(request.stage)

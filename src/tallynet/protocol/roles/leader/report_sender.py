@@ -5,15 +5,11 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.detector import MAX_BACKUP_PROPOSER_COUNT, FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.records.registry import compute_share
-from tallynet.protocol.services.routing.blocked_proposers import (
-    MAX_BACKUP_PROPOSER_COUNT,
-    BlockedProposers,
-)
 from tallynet.protocol.services.routing.router import Router
 
 
@@ -42,7 +38,7 @@ class ReportSender:
         quorum = compute_share(acceptor_count, quorum_percent)
         self._max_unreachable_count = acceptor_count - quorum
         self._request = PendingRequest(detector)
-        self.blocked_proposers = BlockedProposers(environment)
+        self.has_refusal = False  # whether a proposer has found no quorum at this height
         self.last_report: CellReport | None = None
         self.recipient: int | None = None  # of the last report; any other peer must request one
         self._report_time = self._clock.now  # of the last change
@@ -59,7 +55,7 @@ class ReportSender:
         is_awaited = report.is_voting and not (report.waiting_cells or self._has_proposal())
         is_probed = is_awaited or (self._detector.has_outage and not self._has_proposal())
         wait_start = self._report_time if is_probed else None
-        blocked = self._list_blocked_proposers(report.unreachable)
+        blocked = self._list_blocked_proposers(report)
         for rank in range(1 + min(len(blocked), MAX_BACKUP_PROPOSER_COUNT)):
             report = replace(report, skipped=PeerSet.from_indices(blocked[:rank]))
             recipient = self._router.select_server(1, report.cells, report.skipped, wait_start)
@@ -73,7 +69,9 @@ class ReportSender:
                 if is_awaited and is_changed:
                     self._outbox.send_trailer(recipient)
 
-    def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:
-        """Return the proposers that find no quorum, oldest first, if this cell sees one."""
-        proposers = self.blocked_proposers.list_proposers()
-        return proposers if len(unreachable) <= self._max_unreachable_count else []
+    def _list_blocked_proposers(self, report: CellReport) -> list[int]:
+        """Return the proposers that find no quorum, if this cell sees one."""
+        if not self.has_refusal or len(report.unreachable) > self._max_unreachable_count:
+            return []
+        proposers = self._router.iterate_candidates(self._router.top_level, min(report.cells))
+        return list(filter(self._detector.is_blocked, dict.fromkeys(proposers)))

@@ -6,11 +6,10 @@ from random import Random
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.detector import MAX_BACKUP_PROPOSER_COUNT, FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.roles.maintenance.heartbeat_counts import ServedNode
-from tallynet.protocol.services.routing.blocked_proposers import MAX_BACKUP_PROPOSER_COUNT
 
 # Of a phone's parent. The limit keeps the phones of a large fleet from all dialling one server.
 MAX_DIALLED_CANDIDATE_COUNT = 8

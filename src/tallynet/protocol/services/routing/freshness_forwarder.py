@@ -11,16 +11,12 @@ from dataclasses import dataclass
 from random import Random
 
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.detector import MAX_BACKUP_PROPOSER_COUNT, FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.environment.timing import MIN_BATCH_DELAY_SECONDS
 from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
 from tallynet.protocol.replication.freshness_requests import FreshnessRequests
-from tallynet.protocol.services.routing.blocked_proposers import (
-    MAX_BACKUP_PROPOSER_COUNT,
-    BlockedProposers,
-)
 from tallynet.protocol.services.routing.router import Router
 
 # New requests are collected for this share of the time that the oldest one has waited, so a fleet
@@ -48,11 +44,6 @@ class FreshnessForwarder:
         self._random = random
         self._history = history
         self._levels: dict[int, _Level] = {}
-        self._blocked_proposers = BlockedProposers(environment)
-
-    @property
-    def has_blocked_proposer(self) -> bool:
-        return bool(self._blocked_proposers.list_proposers())
 
     def handle_request(self, sender: int, request: FreshnessRequest) -> None:
         if request.level not in self._levels:
@@ -78,9 +69,6 @@ class FreshnessForwarder:
                 if not level.requests:
                     del self._levels[index]
 
-    def handle_blocked_proposer(self, proposer: int) -> None:
-        self._blocked_proposers.add_proposer(proposer)
-
     def check_timeouts(self, router: Router, cell_index: int) -> None:
         for index, level in list(self._levels.items()):
             level.requests.discard_expired()
@@ -95,14 +83,13 @@ class FreshnessForwarder:
     def _select_recipients(self, router: Router, level_index: int, cell_index: int) -> list[int]:
         """Return the first reachable candidate and, past each blocked proposer, the next one."""
         recipients: list[int] = []
-        blocked = self._blocked_proposers.list_proposers()
         while len(recipients) <= MAX_BACKUP_PROPOSER_COUNT:
             candidates = router.iterate_candidates(level_index, cell_index)
             recipient = self._detector.select_peer(p for p in candidates if p not in recipients)
             if recipient is None:
                 break
             recipients.append(recipient)
-            if level_index < router.top_level or recipient not in blocked:
+            if level_index < router.top_level or not self._detector.is_blocked(recipient):
                 break
         return recipients
 
