@@ -122,7 +122,7 @@ class Uploader:
                 self._iterate_delegates(is_small), self._upload_time
             )
             assert delegate is not None
-            if not (is_hedged or self._check_presence(delegate)):
+            if (delegate := delegate if is_hedged else self._select_responder(delegate)) is None:
                 return
             self._bases.remove_base((self._index, self._delegate))
         self._delegate, self._session = delegate, self._detector.get_session(delegate)
@@ -215,15 +215,23 @@ class Uploader:
         self._bases.add_base(route, self._height, upload.vote_id, vector)
         return upload
 
-    def _check_presence(self, delegate: int) -> bool:
-        """A large upload to a silent peer would delay the next one, so `delegate` answers first."""
+    def _select_responder(self, delegate: int) -> int | None:
+        """Return the first substitute that answers: a large upload to a silent one wastes seconds.
+
+        `delegate` is the first that is not overdue. The upload has inflated the hedge timeout.
+        """
+        if delegate == self._index:
+            return delegate
         detector, now = self._detector, self._clock.now
+        candidates = itertools.takewhile(self._index.__ne__, self._iterate_delegates(False))
+        present = (peer for peer in candidates if peer not in detector.suspected)
+        peers = list(itertools.islice(present, SUBSTITUTE_PING_COUNT))
         start_time = now - self._timing.ping_interval_seconds
-        if delegate == self._index or detector.was_heard_since(delegate, start_time):
-            return True
-        detector.ping_peers(itertools.islice(self._iterate_delegates(False), SUBSTITUTE_PING_COUNT))
-        self._clock.schedule_check(now + detector.hedge_timeout_seconds / 4)
-        return False
+        if responders := [peer for peer in peers if detector.was_heard_since(peer, start_time)]:
+            return responders[0]
+        detector.ping_peers(peers)
+        self._clock.schedule_check(now + self._timing.tick_interval_seconds / 4)
+        return None
 
     def _has_delegate_returned(self) -> bool:
         """Only the first two count: the first holder to return is the leader, for all voters."""
