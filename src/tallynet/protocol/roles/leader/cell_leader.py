@@ -299,7 +299,10 @@ class CellLeader:
         self._announce_progress()
         if self._get_committed()[1]:
             # Otherwise each substitute would find the silent sources of its slices by itself.
-            if self._detector.has_outage and self._presence.has_view_changed:
+            due_time = self._batch_time + self._timing.batch_interval_seconds
+            is_changed = self._detector.has_outage and self._presence.has_view_changed
+            if is_changed and self._clock.check_deadline(due_time):
+                self._batch_time = self._clock.now
                 self._presence.share_view(self._cell.voters)
             return
         self._log.check_timeouts()
