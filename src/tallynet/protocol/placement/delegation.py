@@ -158,12 +158,21 @@ def count_first_share(
     return max(placement.slice_count, bisect.bisect(offsets, byte_count))
 
 
+def _exclude_busy_peers(
+    placement: Placement, holders: Sequence[int], busy_peers: Sequence[int]
+) -> list[int]:
+    """Keep one that has most of the uplink capacity of `holders`: the others cannot replace it."""
+    total_kbps = sum(map(placement.get_rate, holders))
+    excluded = [peer for peer in busy_peers if 2 * placement.get_rate(peer) <= total_kbps]
+    return [peer for peer in holders if peer not in excluded] or list(holders)
+
+
 def _replace_delegates(
     delegates: Mapping[int, int], placement: Placement, cell: Cell, height: int
 ) -> Mapping[int, int]:
     """Spread the voters of a delegate that now leads, or is no holder, over the other holders."""
     leader, counts = cell.get_first_leader(height), Counter(delegates.values())
-    holders = [peer for peer in cell.holders if peer != leader] or [leader]
+    holders = _exclude_busy_peers(placement, cell.holders, [leader])
     if not counts.keys() - holders:
         return delegates
     rates = {peer: placement.get_rate(peer) for peer in holders}
@@ -179,7 +188,7 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
     """Give each voter, slowest first, the holder that would finish sending its votes first.
 
     A voter gets none if sending its own is faster. The leader and the proposer have enough to send,
-    and get no voter. Relaying the labels counts as one vote.
+    and normally get no voter. Relaying the labels counts as one vote.
     """
     members, get_rate = placement.members, placement.get_rate
     is_available = members.build_mask(placement.reachable) & members.dialable_mask
@@ -191,7 +200,7 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
         % placement.worker_count
     ]
     busy_peers = (cell.get_first_leader(height), proposer)
-    holders = [peer for peer in cell.holders[::-1] if peer not in busy_peers] or [*cell.holders]
+    holders = _exclude_busy_peers(placement, cell.holders[::-1], busy_peers)
     # (seconds per unit of vote size if it takes one more vote, position, votes including its own)
     counts = [1 + is_relay[cell.holders.index(holder)] for holder in holders]
     heap = [((count + 1) / get_rate(holders[i]), i, count) for i, count in enumerate(counts)]
