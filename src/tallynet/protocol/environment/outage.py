@@ -92,6 +92,7 @@ class Outage:
         is_recent = times[0] > self._clock.now - self._timing.ping_timeout_seconds
         if is_recent and len(times) == times.maxlen:
             self._heal_time = self._clock.now
+            self._end_time = min(self._end_time, self._clock.now)
 
     def record_answer(self, seconds: float) -> None:
         if SLOWEST_ANSWER_MULTIPLE * seconds >= self.timeout_seconds:
@@ -102,7 +103,6 @@ class Outage:
         return (
             # After an outage of its own, this peer's connections recover one by one.
             self._clock.now > self._return_time + self._timing.demand_lease_seconds
-            and self._clock.now > self._heal_time + self._timing.max_retry_delay_seconds
             and silent_count >= max(MIN_SILENT_COUNT, MIN_SILENT_SHARE * watched_count)
             and answered_count >= MIN_ANSWERED_SHARE * watched_count
             and self.start_outage(self._timing.demand_lease_seconds)
@@ -110,7 +110,10 @@ class Outage:
 
     def start_outage(self, seconds: float) -> bool:
         """Return whether it is new. Nothing renews one, so false suspicions cannot sustain it."""
-        if self.is_active:
+        if (
+            self.is_active
+            or self._clock.now < self._heal_time + self._timing.max_retry_delay_seconds
+        ):
             return False
         self._notice_time = now = self._clock.now
         self._end_time = now + min(seconds, self._timing.demand_lease_seconds)
