@@ -100,7 +100,7 @@ class PeerHealth:
     disconnection: Disconnection | None = None
     ping_time: float = -math.inf  # of the last one that this peer has sent it
     sample_time: float | None = None  # of the request whose reply is a round-trip sample
-    outage_time: float = -math.inf  # the start of the last outage that it is known to have heard of
+    outage_time: float = -math.inf  # the start of the last outage in which it was pinged
     # Why its messages may not count; see lagging_peers.py and path_checks.py.
     is_behind: bool = False
     label_expiry: float = -math.inf  # until then, it lacks the labels

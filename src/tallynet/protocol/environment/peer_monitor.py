@@ -318,7 +318,6 @@ class PeerMonitor:
                 self.delays.add_overload(sender, message.overload_seconds)
         if isinstance(message, _LINK_TYPES) and message.outage_seconds and self._is_server(sender):
             self._outage.start_outage(message.outage_seconds)
-            health.outage_time = self._outage.start_time
         if type(message) is not Ping:
             self._record_message(sender, health)
 
