@@ -26,14 +26,30 @@ NEXT_RELEASE_COMMAND = (sys.executable, "-P", Path(__file__).parent / "next_rele
 
 
 class RecordingApplication(Application):
+    """Like the servers, it repeats its vector as often as the round's probe count requires."""
+
+    accepts_task_files = True
+
     def __init__(self, index):
         self.index, self.last_round, self.labels = index, 0, {}
+        self.task_files, self.probe_count = {}, 0
+
+    def has_task(self, task):
+        return task in self.task_files
+
+    def accept_task_file(self, task, content):
+        self.task_files[task] = content
+
+    def select_task(self, task, minimum_label_votes):
+        self.probe_count = task.probe_count
+        return True
 
     def accept_labels(self, labels):
         self.labels[labels.round_number] = labels
 
     def compute_vote(self, round_number):
-        return generate_vote(round_number, self.index) if round_number == self.last_round else None
+        vote = np.resize(generate_vote(round_number, self.index), self.probe_count)
+        return vote if round_number == self.last_round else None
 
 
 class Fleet:
@@ -102,9 +118,11 @@ class Fleet:
             record = client.get_record(number, HANG_TIMEOUT_SECONDS)
             assert (record.state, record.aborted_attempts) == ("final", [])
             assert voters <= set(record.participants)
-            minimum = client.get_settings(number).settings.minimum_label_votes
+            settings = client.get_settings(number).settings
             counts = compute_expected_counts(number, record.participants)
-            expected = np.where(counts.max(axis=1) >= minimum, counts.argmax(axis=1), -1)
+            has_label = counts.max(axis=1) >= settings.minimum_label_votes
+            expected = np.where(has_label, counts.argmax(axis=1), -1)
+            expected = np.resize(expected, settings.probe_count)
             for other in self.clients.values():
                 assert np.array_equal(other.get_labels(number, HANG_TIMEOUT_SECONDS), expected)
                 assert other.get_settings(number) == client.get_settings(number)
@@ -145,9 +163,14 @@ class Fleet:
         was_ready = read_state(client) == "ready"
 
         def try_vote():
-            vote = generate_vote(round_number, index)
             with contextlib.suppress(api.CatchingUpError, api.RoundNotOpenError):
-                return client.submit_vote(round_number, vote, HANG_TIMEOUT_SECONDS)
+                answer = client.get_settings(round_number)
+                vote = np.resize(generate_vote(round_number, index), answer.settings.probe_count)
+                ready_file = answer.announced_task and answer.announced_task.task_file_digest
+                digest = answer.settings.task_digest
+                return client.submit_vote(
+                    round_number, vote, HANG_TIMEOUT_SECONDS, digest, ready_file
+                )
 
         def try_running_server():
             with contextlib.suppress(api.PeerUnreachableError):

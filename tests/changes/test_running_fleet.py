@@ -3,6 +3,7 @@
 import contextlib
 import json
 import sqlite3
+from random import Random
 
 import msgspec
 
@@ -10,7 +11,14 @@ from tallynet.protocol.interface import Table
 from tallynet.protocol.versions import NEWEST_VERSION
 from tallynet.runtime.database import HEADER_KEY, SELECT_ROW
 from tests.changes.fleet import NEXT_RELEASE_COMMAND, PHONE_COUNT, start_fleet
-from tests.cluster.support import HANG_TIMEOUT_SECONDS, TALLYNET_COMMAND, run_command, wait_until
+from tests.cluster.support import (
+    CLASS_COUNT,
+    HANG_TIMEOUT_SECONDS,
+    PROBE_COUNT,
+    TALLYNET_COMMAND,
+    run_command,
+    wait_until,
+)
 
 NEXT_VERSION = NEWEST_VERSION + 1
 
@@ -101,3 +109,36 @@ def test_settings_change_while_a_third_of_the_phones_sleep(tmp_path):
         assert labels[order.first_round].count_exponents is not None
         assert sleeping[0] not in fleet.acknowledged[order.first_round]
         assert sleeping[0] in fleet.acknowledged[len(fleet.acknowledged)]
+
+
+def test_task_changes_while_a_third_of_the_phones_sleep(tmp_path):
+    """The server that has accepted the file is killed at once, and the proposer a round later."""
+    (path := tmp_path / "task.bin").write_bytes(content := Random(0).randbytes(3 * 2**20))
+    sizes = (f"--probes={2 * PROBE_COUNT + 1}", f"--classes={CLASS_COUNT + 300}")
+    with start_fleet(tmp_path / "network") as fleet, fleet.run_load():
+        network, sleeping = fleet.network, fleet.awake[: PHONE_COUNT // 3]
+        fleet.wait_for_rounds(1)
+        fleet.awake = fleet.awake[len(sleeping) :]
+        fleet.wait_for_rounds(1)
+
+        run_command("task", "publish", network.directory, network.get_path(3), path, *sizes)
+        fleet.replace_server(3, TALLYNET_COMMAND, is_killed=True)
+        fleet.wait_for_rounds(0)
+        fleet.replace_server(fleet.clients[3].get_status().proposer, TALLYNET_COMMAND, True)
+        wait_until(
+            lambda: fleet.wait_for_rounds(0) or not fleet.clients[0].get_settings().announced_task
+        )
+        fleet.wait_for_rounds(1)
+        fleet.awake = sleeping + fleet.awake
+        fleet.wait_for_rounds(1)
+        fleet.stop_load()
+
+        fleet.check_rounds()
+        (order,) = fleet.clients[0].get_settings().orders
+        assert sleeping[0] not in fleet.acknowledged[order.first_round]
+        assert sleeping[0] in fleet.acknowledged[len(fleet.acknowledged)]
+        for application in fleet.applications.values():
+            assert list(application.task_files.values()) == [content]
+            last_labels = application.labels[order.first_round - 1].labels
+            first_labels = application.labels[order.first_round].labels
+            assert (len(last_labels), len(first_labels)) == (PROBE_COUNT, 2 * PROBE_COUNT + 1)

@@ -252,7 +252,8 @@ def test_phone_rejects_a_forged_record(tmp_path, free_ports, monkeypatch):
         run_command("cluster", "start", directory, "--peer=0", "--peer=1")
         servers = create_clients(cluster.select_peers([0, 1]))
         with EmbeddedPeer(directory / "peers/0002") as phone:
-            submit_votes({2: phone.client, **servers}, 1)
+            submit_votes({2: phone.client}, 1)  # the servers alone are a quorum
+            submit_votes(servers, 1)
             record = phone.client.get_record(1, HANG_TIMEOUT_SECONDS)
             monkeypatch.setattr(reads, "read_target", forge_answer)
             for changes in (
