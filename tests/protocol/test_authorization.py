@@ -63,6 +63,7 @@ TYPES_BY_ROLES = [
         "PhoneAdmitRequest PhoneUploadRequest PhoneUpload PhoneAdmissions"
         " SignatureRequest SignatureReply PhoneVectorRequest PhoneVectorReply",
     ),
+    (REGISTERED, "ChunkRequest"),
     (CELL, "AdmitRequest Upload UploadBase"),
     (
         HOLDERS,

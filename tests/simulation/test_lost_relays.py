@@ -1,9 +1,13 @@
 """A relay that falls silent as the proposal starts costs its children round trips at most."""
 
+from collections import Counter
+
+import pytest
+
 from tallynet.consensus.messages import Accept
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import Decided, HistoryPage
-from tallynet.protocol.messages.relay import RelayRequest
+from tallynet.protocol.messages.relay import RelayChunk, RelayRequest
 from tallynet.protocol.placement.delegation import iterate_delegates
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -17,9 +21,9 @@ from tests.simulation.support import (
 PEERS = range(60)
 
 
-def start_second_round():
+def start_second_round(**options):
     members = [build_member(index, accepts_inbound=index < 40) for index in PEERS]
-    simulation = start_network(members, FIXED_RATES, holders_per_cell=24)
+    simulation = start_network(members, FIXED_RATES, holders_per_cell=24, **options)
     run_round(simulation, PEERS)
     simulation.scheduler.advance_time(25)  # heartbeats measure the round trips
     return simulation
@@ -77,3 +81,53 @@ def test_peer_whose_informants_are_all_lost_asks_for_the_decision_before_its_hea
 
     simulation.wait_for_catch_up([voter], FIXED_RATES.ping_timeout_seconds)
     assert simulation.nodes[voter].process.peer.marks[Mark.DECISION_OVERDUE] == 1
+
+
+def start_large_proposal():
+    """Return the simulation, a relay of the last level, and its children."""
+    simulation = start_second_round(relay_chunk_bytes=16, chunk_seconds=0.05)
+    layout = simulation.chain.epoch.layout
+    parent = list_informants(simulation, select_voter(simulation))[0]
+    children = [
+        layout.ranked[node] for node in layout.tree.get_child_nodes(layout.get_node(parent))
+    ]
+    simulation.network.lost_types.add(HistoryPage)
+    return simulation, parent, children
+
+
+def record_chunk_senders(simulation, receivers):
+    """Return a set that gets each (sender, receiver) of a chunk."""
+    routes = set()
+
+    def check_frame(process, destination, frame):
+        if destination in receivers and any(type(message) is RelayChunk for message in frame):
+            routes.add((process.index, destination))
+
+    simulation.hooks.on_send.append(check_frame)
+    return routes
+
+
+def test_children_of_a_lost_relay_get_a_large_proposal_from_different_peers():
+    simulation, parent, children = start_large_proposal()
+    simulation.stop_peers([parent])
+    routes = record_chunk_senders(simulation, children)
+
+    run_round(simulation, set(PEERS) - {parent})
+
+    assert {receiver for _, receiver in routes} == set(children)
+    assert 2 * max(Counter(sender for sender, _ in routes).values()) <= len(children)
+
+
+@pytest.mark.parametrize("chunk_index", [1, 5])
+def test_children_of_a_relay_that_falls_silent_fetch_only_their_missing_chunks(chunk_index):
+    simulation, parent, children = start_large_proposal()
+    cut_off_at(
+        simulation,
+        [parent],
+        lambda sender, m: sender == parent and type(m) is RelayChunk and m.index == chunk_index + 2,
+    )
+    submit_votes(simulation, PEERS)
+    simulation.wait_for_round(2, TIMEOUT_SECONDS)
+
+    simulation.wait_for_catch_up(children, FIXED_RATES.retry_delay_seconds)
+    assert simulation.count_marks()[Mark.CHUNKS_REQUESTED] >= len(children)

@@ -25,11 +25,13 @@ from tallynet.protocol.messages.history import (
     Decided,
     EncodedLabels,
 )
+from tallynet.protocol.messages.relay import ChunkRequest
 from tallynet.protocol.records.decision import Decision, Final, Proposal
 from tallynet.protocol.records.ledger import build_own_batch
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tallynet.protocol.services.blobs.service import BlobService
+from tallynet.protocol.services.routing.chosen_chunks import ChosenChunks
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.tally.labels import Labels
 
@@ -85,6 +87,7 @@ class AttemptSequence:
         self.id_eraser = VoteIdEraser(self._clock, self._disk, self._history)
         self.attempt: Attempt | None = None
         self.postponed: PostponedStep | None = None
+        self._chosen_chunks: ChosenChunks | None = None  # of the previous height
         self._awaited_round = 0  # whose labels the client has requested last
 
     @property
@@ -101,6 +104,12 @@ class AttemptSequence:
         if is_next and self.deciding_attempt is not None and self.postponed is None:
             self._chosen_hash = message.decision_hash
             self.deciding_attempt.decision_path.handle_decided(message)
+
+    def handle_chunk_request(self, sender: int, request: ChunkRequest) -> None:
+        if request.height == self._history.height and self.deciding_attempt is not None:
+            self.deciding_attempt.relay.handle_chunk_request(sender, request)
+        elif self._chosen_chunks is not None:
+            self._chosen_chunks.handle_request(sender, request)
 
     def read_chosen_labels(self, round_number: int) -> Labels | None:
         """Note that the client waits for these labels. Return them during a postponed step."""
@@ -152,6 +161,7 @@ class AttemptSequence:
             delivery_seconds, self.postponed = self.postponed.delivery_seconds, None
         if self.deciding_attempt is not None:
             self.deciding_attempt.decision_path.announce_decision(decisions[0].compute_hash())
+        self._chosen_chunks = None if ended is None else ended.relay.export_chunks()
         self._store_proposed_labels(decisions[0])
         self._labelless = None
         self._height_states.end_height(decisions[0])

@@ -178,6 +178,10 @@ class Sender:
         nodes = range(self._layout.tree.node_count)
         return message.node in nodes and self._serves(message.node, message)
 
+    def may_send_chunk(self, message: relay.RelayChunk) -> bool:
+        """Any server can be asked for chunks. The request's hash covers them."""
+        return self.is_server(message) or self.serves_parent_node(message)
+
     def serves_parent_node(self, message: relay.RelayRequest | relay.RelayChunk) -> bool:
         """A server can also take the place of a child, and so reach its grandchildren."""
         if message.node >= self._layout.tree.node_count:
@@ -316,7 +320,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     reports.InputLost: Sender.is_server_or_named_voter,
     # The decision.
     relay.RelayRequest: Sender.serves_parent_node,
-    relay.RelayChunk: Sender.serves_parent_node,
+    relay.RelayChunk: Sender.may_send_chunk,
+    relay.ChunkRequest: Sender.is_registered,
     relay.RelayReply: Sender.serves_node,
     history.ConfirmationRequest: Sender.is_server_or_confirming_peer,
     history.ConfirmationReply: Sender.is_server_or_confirming_peer,

@@ -20,6 +20,7 @@ from tallynet.protocol.messages.monitoring import (
     Heartbeat,
     HeartbeatReply,
 )
+from tallynet.protocol.messages.relay import ChunkRequest
 from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.source_priority import SourcePriority
@@ -65,6 +66,7 @@ class Inbox:
             Heartbeat: self._handle_heartbeat,
             HeartbeatReply: self._handle_heartbeat_reply,
             Decided: self._sequence.handle_decided,
+            ChunkRequest: self._sequence.handle_chunk_request,
             HistoryRequest: self._handle_history_request,
             HistoryPage: services.verifier.guard_handler(
                 self._catch_up.handle_page, self._catch_up.list_claims
@@ -102,7 +104,7 @@ class Inbox:
     def _handle_during_step(self, sender: int, message: Message) -> bool:
         """Complete the postponed step and return False, unless `message` does not need that."""
         height, kind = self._history.height, type(message)
-        if kind in (Ping, Pong, Decided) and message.height <= height + 1:
+        if kind in (Ping, Pong, Decided, ChunkRequest) and message.height <= height + 1:
             # A `Pong` of the old height would hide the decision from a peer that waits for it.
             if kind is Ping and message.height <= height:
                 self._sequence.send_decided(sender)

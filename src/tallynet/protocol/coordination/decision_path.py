@@ -63,6 +63,7 @@ class DecisionPath:
     def handle_decided(self, message: Decided) -> None:
         inner_nodes = PeerSet.from_range(0, self._epoch.layout.tree.inner_count)
         self._silent_nodes |= message.silent_nodes & inner_nodes  # it is passed on
+        self._relay.handle_decided()
         if message.entry and self._acceptor.find_proposal(message.decision_hash) is None:
             self._acceptor.verify_entry(message.entry)
 

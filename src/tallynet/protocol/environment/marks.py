@@ -46,6 +46,7 @@ class Mark(enum.Enum):
     DECISION_ADOPTED = enum.auto()
     RELAY_SUBSTITUTED = enum.auto()
     RELAY_BYPASSED = enum.auto()
+    CHUNKS_REQUESTED = enum.auto()
     STRAGGLER_TIMEOUT_EXPIRED = enum.auto()
     STANDBY_COUNTED = enum.auto()
     COUNT_STREAMED = enum.auto()

@@ -7,7 +7,7 @@ from msgspec.structs import astuple, replace
 from tallynet.consensus.messages import Ballot, Natural, Reply, Request
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import Responders
-from tallynet.protocol.messages.base import AttemptMessage
+from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.records.handover import NO_EVIDENCE, HandoverEvidence
 
 CHOSEN_POLL_NUMBER = 1  # of an Accept that repeats a proposal which is chosen
@@ -23,6 +23,7 @@ class RelayRequest(AttemptMessage, tag=28):
     poll_number: Natural = 0
     # So many further servers may take a child node whose reply lacks any acceptor of its subtree.
     fallback_count: Natural = 0
+    is_redirected: bool = False  # the receiver is to fetch the further chunks with a `ChunkRequest`
 
 
 class RelayChunk(AttemptMessage, tag=32):
@@ -30,6 +31,14 @@ class RelayChunk(AttemptMessage, tag=32):
     ballot: Ballot
     index: Natural
     data: bytes
+
+
+class ChunkRequest(Message, tag=170):
+    """The owner of `node` asks for the chunks from index `start` on, also those yet to arrive."""
+
+    node: Natural
+    ballot: Ballot
+    start: Natural
 
 
 class RelayReply(AttemptMessage, tag=29):

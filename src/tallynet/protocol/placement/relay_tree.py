@@ -56,7 +56,11 @@ class RelayTree:
         self._child_offsets: list[int] = [0, *itertools.accumulate(child_counts.tolist())]
         # The time in which the busiest sender passes one byte to each of its children.
         self.seconds_per_byte = float((child_counts * 8 / 1000 / [root_kbps, *actual]).max())
-        self._standbys = dict(self._iterate_standbys(starts))
+        self._levels = [
+            list(filter(self.get_child_nodes, range(start, stop)))
+            for start, stop in itertools.pairwise(starts)
+        ]
+        self._standbys = dict(self._iterate_standbys())
         self._standby_duties: dict[int, list[int]] = {}
         for node, standby in self._standbys.items():
             self._standby_duties.setdefault(standby, []).append(node)
@@ -91,6 +95,14 @@ class RelayTree:
             children += self.get_child_nodes(other)
         return children
 
+    def list_other_parents(self, node: int) -> list[int]:
+        """Return the other relays of the parent's level. Each sibling's list starts elsewhere."""
+        parent = self.get_parent_node(node)
+        level = next(relays for relays in self._levels if parent in relays)
+        others = [relay for relay in level if relay != parent]
+        offset = list(self.get_child_nodes(parent)).index(node) % max(1, len(others))
+        return others[offset:] + others[:offset]
+
     def find_silent_nodes(self, has_responded: NDArray[np.bool_]) -> PeerSet:
         """Return the nodes that have children, none of which `has_responded`."""
         is_silent = np.diff(self._child_offsets) > 0
@@ -104,10 +116,9 @@ class RelayTree:
             nodes += self.get_child_nodes(parent)
         return np.array(nodes, np.int32)
 
-    def _iterate_standbys(self, level_starts: list[int]) -> Iterator[tuple[int, int]]:
+    def _iterate_standbys(self) -> Iterator[tuple[int, int]]:
         """Yield each node that has children, and its standby."""
-        for start, stop in itertools.pairwise(level_starts):
-            relays = list(filter(self.get_child_nodes, range(start, stop)))
+        for relays in self._levels:
             yield from zip(relays, [*relays[:2][-1:], *relays], strict=False)
 
     def _assign_leaves(

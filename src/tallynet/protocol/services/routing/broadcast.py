@@ -40,6 +40,8 @@ class Broadcast:
     chunk_counts: dict[int, int] = field(default_factory=dict)  # by child node, as last reported
     # Children that probably have the proposal. They get chunks only after a reply that lacks some.
     withheld_nodes: set[int] = field(default_factory=set)
+    redirected_nodes: set[int] = field(default_factory=set)  # they fetch the chunks elsewhere
+    subscribers: dict[int, int] = field(default_factory=dict)  # by node of another parent
     # By child node: the servers that have completed without some acceptors, and who is next.
     bypassed_servers: dict[int, list[int]] = field(default_factory=dict)
     fallbacks: dict[int, list[int]] = field(default_factory=dict)

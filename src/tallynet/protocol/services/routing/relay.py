@@ -19,6 +19,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.relay import (
+    ChunkRequest,
     RelayChunk,
     RelayReply,
     RelayRequest,
@@ -26,9 +27,13 @@ from tallynet.protocol.messages.relay import (
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.handover import HandoverEvidence
+from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.services.routing.broadcast import Broadcast
+from tallynet.protocol.services.routing.chosen_chunks import ChosenChunks
+from tallynet.protocol.services.routing.chunk_fetcher import ChunkFetcher
 from tallynet.protocol.services.routing.chunked_request import (
+    CHEAP_CHUNK_COUNT,
     ChunkedRequest,
     compute_chunk_wait,
     select_chunk_bytes,
@@ -38,6 +43,8 @@ from tallynet.protocol.services.routing.relay_servers import RelayServers
 
 # Each broadcast that ends without a quorum doubles the `fallback_count` of the next, up to this.
 MAX_FALLBACK_COUNT = 8
+# A peer sends chunks to one child of another parent, and to one more for each so many of its own.
+CHILDREN_PER_SUBSCRIBER = 4
 
 
 class Relay:
@@ -61,6 +68,7 @@ class Relay:
         self._build_evidence = build_evidence
         self._servers = RelayServers(environment, detector, epoch)
         self._replies = RelayReplies(environment, epoch)
+        self._fetcher = ChunkFetcher(environment, detector, epoch)
         self._broadcasts: dict[int, Broadcast] = {}  # the newest, by node
         self._fallback_count = 0  # of the broadcasts that this peer starts
 
@@ -134,6 +142,14 @@ class Relay:
         seconds = self._timing.retry_delay_seconds
         return max(times, default=math.inf) + seconds + compute_chunk_wait(seconds, self.tail_count)
 
+    def handle_decided(self) -> None:
+        self._fetcher.handle_decided()
+
+    def export_chunks(self) -> ChosenChunks | None:
+        if (own := self._get_own_broadcast()) is None or not self._is_large(own):
+            return None
+        return ChosenChunks(self._outbox, self._height, own.ballot, own.chunks.tail)
+
     def end_broadcasts(self) -> None:
         """The height is decided, or another attempt continues it with another acceptor."""
         for broadcast in self._broadcasts.values():
@@ -177,7 +193,10 @@ class Relay:
                 message.unreachable,
                 send_reply,
             )
-            self._broadcasts[node].source = sender
+            current = self._broadcasts[node]
+            current.source = sender
+            if node == self._layout.get_node(self._index) and self._is_large(current):
+                self._fetcher.start_transfer(current)
             if is_accept:  # for `get_idle_deadline`
                 self._clock.schedule_check(self._clock.now + self._timing.retry_delay_seconds)
         elif position == current.position:
@@ -201,6 +220,29 @@ class Relay:
                     poll_number=message.poll_number,
                 )
             )
+            return
+        if message.is_redirected:
+            self._fetcher.handle_redirection(sender, current)
+
+    def handle_chunk_request(self, sender: int, request: ChunkRequest) -> None:
+        """Another parent's child is served only by a peer that is ahead of it, and has capacity."""
+        node, tree = request.node, self._layout.tree
+        if node != self._layout.get_node(sender):
+            raise RemoteProtocolError(f"peer {sender} does not own node {node}")
+        broadcast = self._broadcasts.get(tree.get_parent_node(node))
+        if broadcast is not None and node in broadcast.redirected_nodes:
+            broadcast.redirected_nodes.remove(node)
+        else:
+            if (
+                broadcast := self._get_own_broadcast()
+            ) is None or broadcast.ballot != request.ballot:
+                return
+            limit = 1 + len(tree.get_child_nodes(broadcast.node)) // CHILDREN_PER_SUBSCRIBER
+            is_ahead = not request.start or request.start < len(broadcast.chunks.tail)
+            if not is_ahead or len(broadcast.subscribers) >= limit:
+                return
+            broadcast.subscribers[node] = sender
+        self._send_chunks(broadcast, node, sender, request.start, is_repeated=True)
 
     def handle_chunk(self, sender: int, chunk: RelayChunk) -> None:
         broadcast = self._broadcasts.get(chunk.node)
@@ -215,10 +257,12 @@ class Relay:
 
     def _pass_chunk(self, broadcast: Broadcast, sender: int, index: int) -> None:
         broadcast.source, broadcast.transfer_time = sender, self._clock.now
-        for child, server in broadcast.servers.items():
+        self._fetcher.handle_chunk(broadcast)
+        receivers = broadcast.subscribers | broadcast.servers
+        for child, server in receivers.items():
             self._send_chunks(broadcast, child, server, start=index, is_repeated=False)
             broadcast.pending_request.postpone_send(child)
-        if broadcast.servers and broadcast.chunks.is_complete:
+        if receivers and broadcast.chunks.is_complete:
             # The last chunk leaves before the labels are decoded.
             self._clock.call_at(self._clock.now, partial(self._deliver_request, broadcast))
         else:
@@ -327,10 +371,30 @@ class Relay:
         elif node != ROOT_NODE:
             self._outbox.count_mark(Mark.RELAY_SUBSTITUTED)
             broadcast.unreachable = PeerSet.from_indices([self._layout.ranked[node]])
+            if self._should_redirect(broadcast):
+                broadcast.redirected_nodes = set(pending_nodes)
         if not broadcast.chunks.is_complete and self._layout.tree.get_child_nodes(node):
             self._replies.send_reply(broadcast)  # the parent's probe would wait behind the chunks
         self._forward_request(broadcast)
         self._deliver_request(broadcast)
+
+    def _get_own_broadcast(self) -> Broadcast | None:
+        own_node = self._layout.get_node(self._index)
+        return None if own_node is None else self._broadcasts.get(own_node)
+
+    def _is_large(self, broadcast: Broadcast) -> bool:
+        size = self._settings.relay_chunk_bytes
+        return broadcast.chunks.count_full_chunks(size) > CHEAP_CHUNK_COUNT
+
+    def _should_redirect(self, broadcast: Broadcast) -> bool:
+        """After a missed quorum or in an outage, the other sources may be unreachable too."""
+        own_node, own = self._layout.get_node(self._index), self._get_own_broadcast()
+        is_relay = own_node is not None and bool(self._layout.tree.get_child_nodes(own_node))
+        idle_time = self._clock.now - self._detector.hedge_timeout_seconds
+        has_ended = own is not None and own.is_accept and own.transfer_time < idle_time
+        is_busy = (is_relay or ROOT_NODE in self._broadcasts) and not has_ended
+        is_first = not (broadcast.fallback_count or broadcast.withheld_nodes)
+        return is_busy and is_first and self._is_large(broadcast) and not self._detector.has_outage
 
     def _split_request(self, request: Request) -> ChunkedRequest:
         limit, tree = self._settings.relay_chunk_bytes, self._layout.tree
@@ -370,6 +434,10 @@ class Relay:
                 broadcast.unreachable |= PeerSet.from_indices([self._layout.ranked[child]])
                 self._merge_reply(broadcast, child, broadcast.reply, is_complete=True)
             elif broadcast.pending_request.is_due(server, child, delay):
+                # A repetition has the chunks, and so has the request to a further substitute.
+                is_owner = server == self._layout.ranked[child] != self._index
+                if child in broadcast.servers or not is_owner:
+                    broadcast.redirected_nodes.discard(child)
                 if not (is_repeated := broadcast.servers.get(child) == server):
                     broadcast.servers[child], broadcast.chunk_counts[child] = server, 0
                 suspicions = broadcast.shared_suspicions
@@ -385,6 +453,7 @@ class Relay:
                     chunks.entry_hash,
                     poll_number=broadcast.poll_number,
                     fallback_count=broadcast.fallback_count,
+                    is_redirected=child in broadcast.redirected_nodes,
                 )
                 self._outbox.send_message(server, message)
                 transfers.append((child, server, is_repeated))
@@ -394,7 +463,7 @@ class Relay:
     def _send_chunks(
         self, broadcast: Broadcast, child: int, server: int, start: int, is_repeated: bool
     ) -> None:
-        if child in broadcast.withheld_nodes:
+        if child in broadcast.withheld_nodes or child in broadcast.redirected_nodes:
             return
         sent_counts, key = (
             broadcast.chunks.sent_counts,

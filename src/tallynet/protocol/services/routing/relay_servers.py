@@ -38,7 +38,8 @@ class RelayServers:
     def select_server(self, broadcast: Broadcast, child: int) -> int | None:
         """Probe the server of a subtree until it has answered; later probes wait behind chunks.
 
-        A large proposal is hedged only for the top level, whose subtrees the quorum may need.
+        If a probe waits long behind the first chunks for the other children, a large proposal is
+        hedged only for the top level, whose subtrees the quorum may need.
         """
         if child in broadcast.fallbacks:
             return self._detector.select_peer(broadcast.fallbacks[child])
@@ -50,10 +51,10 @@ class RelayServers:
         if is_large and self._are_dialable(self._collect_child_acceptors(child)):
             first = list(itertools.islice(candidates, 3))  # the spare comes before the standby
             candidates = itertools.chain(first[:1], first[:0:-1], candidates)
-        is_urgent = broadcast.node == ROOT_NODE or (
-            broadcast.is_accept
-            and broadcast.chunks.count_full_chunks(self._chunk_bytes) <= CHEAP_CHUNK_COUNT
-        )
+        is_cheap = broadcast.chunks.count_full_chunks(self._chunk_bytes) <= CHEAP_CHUNK_COUNT
+        queue_seconds = self._chunk_bytes * layout.tree.seconds_per_byte
+        is_prompt = 2 * queue_seconds <= self._detector.hedge_timeout_seconds
+        is_urgent = broadcast.node == ROOT_NODE or (broadcast.is_accept and (is_cheap or is_prompt))
         is_probed = is_urgent and bool(layout.tree.get_child_nodes(child))
         return self._detector.select_peer(candidates, broadcast.start_time if is_probed else None)
 

@@ -1,0 +1,135 @@
+"""Fetches the chunks of a large proposal from another peer than the parent in the relay tree.
+
+A substitute that sent them to all children of a lost relay would take twice as long for these and
+for its own. So it *redirects* them, and each asks a different peer. A peer whose parent falls
+silent during the transfer does the same. See journal/decisions/large-proposals.md.
+"""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.relay import ChunkRequest
+from tallynet.protocol.placement.delegation import iterate_delegates
+from tallynet.protocol.placement.relay_tree import ROOT_NODE
+from tallynet.protocol.services.routing.broadcast import Broadcast
+
+CANDIDATE_COUNT = 6
+SOURCE_COUNT = 2  # besides the sender of the request, which is the last source
+# A transfer has stalled after a hedge timeout and this multiple of its longest interval so far.
+INTERVAL_MULTIPLE = 2
+
+
+class ChunkFetcher:
+    def __init__(self, environment: Environment, detector: FailureDetector, epoch: Epoch) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._detector = detector
+        self._epoch = epoch
+        self._broadcast: Broadcast | None = None  # the one of this peer's own node
+        self._sources: list[int] | None = None  # those not asked yet; None until one is needed
+        self._redirector: int | None = None
+        self._progress_time = 0.0  # of the last chunk or request
+        self._max_interval_seconds = 0.0
+        self._check_time = math.inf
+        self._is_chosen = False
+        self._is_urgent = False  # from the decision until the next request
+
+    def start_transfer(self, broadcast: Broadcast) -> None:
+        self._broadcast, self._sources, self._redirector = broadcast, None, None
+        self._progress_time = self._clock.now
+        self._max_interval_seconds = self._estimate_chunk_seconds()
+
+    def handle_redirection(self, sender: int, broadcast: Broadcast) -> None:
+        if broadcast is self._broadcast and self._redirector != sender:
+            self._redirector = sender
+            if self._sources is None and not broadcast.chunks.is_complete:
+                self._request_chunks(broadcast)
+            self._schedule_check()
+
+    def handle_chunk(self, broadcast: Broadcast) -> None:
+        """Only a transfer that has begun can stall: the first chunk shows the links' speed."""
+        if broadcast is self._broadcast:
+            if self._sources is None:
+                seconds = self._clock.now - self._progress_time
+                self._max_interval_seconds = max(self._max_interval_seconds, seconds)
+            self._progress_time = self._clock.now
+            self._schedule_check()
+
+    def handle_decided(self) -> None:
+        """The client now waits for this transfer alone, so one request skips the hedge timeout."""
+        if not self._is_chosen:
+            self._is_chosen = self._is_urgent = True
+            self._schedule_check()
+
+    def _estimate_chunk_seconds(self) -> float:
+        return self._epoch.settings.relay_chunk_bytes * self._epoch.layout.tree.seconds_per_byte
+
+    def _compute_deadline(self, broadcast: Broadcast) -> float:
+        detector = self._detector
+        deadline = self._progress_time + INTERVAL_MULTIPLE * self._max_interval_seconds
+        if self._is_urgent and self._is_stall_visible(broadcast):
+            return deadline
+        return (
+            deadline + detector.hedge_timeout_seconds + detector.delays.get_delay(broadcast.source)
+        )
+
+    def _is_stall_visible(self, broadcast: Broadcast) -> bool:
+        """Without a chunk, only a request that is older than a round trip shows a stall."""
+        seconds = self._clock.now - self._progress_time
+        return bool(broadcast.chunks.tail) or 3 * seconds >= self._detector.hedge_timeout_seconds
+
+    def _schedule_check(self) -> None:
+        broadcast = self._broadcast
+        if broadcast is None or broadcast.chunks.is_complete:
+            return
+        if (time := self._compute_deadline(broadcast)) < self._check_time:
+            self._check_time = time
+            self._clock.call_at(time, self._check_transfer)
+
+    def _check_transfer(self) -> None:
+        self._check_time, broadcast = math.inf, self._broadcast
+        if broadcast is None or broadcast.is_ended or broadcast.chunks.is_complete:
+            return
+        if self._clock.now < self._compute_deadline(broadcast) or self._request_chunks(broadcast):
+            self._schedule_check()
+
+    def _request_chunks(self, broadcast: Broadcast) -> bool:
+        """Ask the next source. Return False if none is left."""
+        if self._sources is None:
+            self._sources = [*itertools.islice(self._iterate_sources(broadcast), SOURCE_COUNT)]
+        if self._sources:
+            source = self._sources.pop(0)
+        elif self._redirector is not None:
+            source, self._redirector = self._redirector, None
+        else:
+            return False
+        self._progress_time = broadcast.transfer_time = self._clock.now
+        self._is_urgent, broadcast.source, start = False, source, len(broadcast.chunks.tail)
+        request = ChunkRequest(self._epoch.height, broadcast.node, broadcast.ballot, start)
+        self._outbox.send_message(source, request)
+        self._outbox.count_mark(Mark.CHUNKS_REQUESTED)
+        return True
+
+    def _iterate_sources(self, broadcast: Broadcast) -> Iterator[int]:
+        """A leaf is connected to its delegates. A relay's delegate could be in its own subtree."""
+        layout, node = self._epoch.layout, broadcast.node
+        parent = layout.tree.get_parent_node(node)
+        if parent == ROOT_NODE:  # a stalled root has no more chunks for any other peer either
+            return
+        candidates: Iterator[int]
+        if layout.tree.get_child_nodes(node) or (cell := layout.get_cell(self._index)) is None:
+            candidates = (layout.ranked[item] for item in layout.tree.list_other_parents(node))
+        else:
+            candidates = iterate_delegates(layout, cell, self._epoch.height, self._index)
+        excluded = (self._index, layout.ranked[parent], broadcast.source, self._redirector)
+        min_kbps = 8 / 1000 / layout.tree.seconds_per_byte  # the rate of one child's transfer
+        for peer in itertools.islice(candidates, CANDIDATE_COUNT):
+            is_fast = layout.placement.get_rate(peer) >= min_kbps
+            if is_fast and peer not in excluded and peer not in self._detector.suspected:
+                yield peer
