@@ -212,6 +212,7 @@ class Attempt:
             self._is_proposal_timely,
             lambda: self._proposer.supervisor.quorum_time,
             PhoneAdmissionReporter(environment, detector, height, history.keyring),
+            self._disperser.burst,
             is_restarted=freshness.get_acceptor_status(BOOTSTRAP_HEIGHT + 1)
             is not AcceptorStatus.FRESH,
         )

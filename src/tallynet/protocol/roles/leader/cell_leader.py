@@ -56,6 +56,7 @@ from tallynet.protocol.roles.leader.predecessor_watch import PredecessorWatch
 from tallynet.protocol.roles.leader.progress_announcer import ProgressAnnouncer
 from tallynet.protocol.roles.leader.report_sender import ReportSender
 from tallynet.protocol.roles.leader.voter_presence import VoterPresence
+from tallynet.protocol.services.dispersal.burst import Burst
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.protocol.services.voter_leases import VoterLeases
@@ -80,6 +81,7 @@ class CellLeader:
         has_proposal: Callable[[], bool],
         get_quorum_time: Callable[[], float | None],
         phones: PhoneAdmissionReporter,
+        burst: Burst,
         is_restarted: bool,
     ) -> None:
         self._clock = environment.clock
@@ -94,6 +96,7 @@ class CellLeader:
         self._store = store
         self._router = router
         self._phones = phones
+        self._burst = burst
         self._has_proposal = has_proposal
         self._get_quorum_time = get_quorum_time
         self._is_first_candidate = cell.get_first_leader(epoch.height) == self._index
@@ -354,7 +357,7 @@ class CellLeader:
     def _start_next_batch(self) -> None:
         """Send each holder one frame: the last batch's entry, the view, and the next request."""
         pending, interval = self._list_pending_voters(), self._timing.batch_interval_seconds
-        if not (pending or self._presence.has_view_changed):
+        if not (pending or self._presence.has_view_changed) or self._burst.check_extension():
             return
         if self._phones.has_requests:
             interval = self._phone_batch_interval_seconds

@@ -12,7 +12,6 @@ Early in a long voting, a fast delegate *offloads* votes to slower holders, its 
 over in the same way. That lowers the highest upload; see journal/decisions/dispersal.md.
 """
 
-import math
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
 from functools import cached_property, lru_cache
@@ -45,6 +44,7 @@ from tallynet.protocol.placement.delegation import (
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.dispersal.burst import Burst
 from tallynet.protocol.services.dispersal.fragment_sender import Dispersal, FragmentSender
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
@@ -113,7 +113,7 @@ class Disperser:
         self._dispersals: dict[int, Dispersal] = {}  # by voter
         self._phone_dispersals: deque[Dispersal] = deque()  # oldest first
         self._absent = NO_PEERS  # according to the cell's leader
-        self._burst_end_time = math.inf  # finite once a vote of the cell has been seen
+        self.burst = Burst(environment, len(cell.holders) + len(cell.other_voters))
         self._batch: list[Dispersal] = []  # not queued yet
         self._sender = FragmentSender(environment, detector, epoch)
         self._takeovers: list[_Takeover] = []
@@ -144,7 +144,7 @@ class Disperser:
 
     def record_fragments(self, sender: int, fragments: list[Fragment]) -> None:
         """Their votes are dispersed already, so a batch does not wait for them."""
-        self._record_voting()
+        self.burst.record_votes(len(fragments))
         self._dispersed_by.update((sender, fragment.voter) for fragment in fragments)
         if self._expected_voters:
             self._expected_voters.difference_update(fragment.voter for fragment in fragments)
@@ -162,7 +162,7 @@ class Disperser:
         fragments: list[bytes] | None = None,
     ) -> None:
         """With `fragments`, it is one of a gateway's batch, which the next check sends together."""
-        self._record_voting()
+        self.burst.record_votes(0)
         is_deferred = fragments is not None
         fragments = fragments or build_fragments(self._codec, self._cell, vote_id, slices, vector)
         if voter != self._index:  # its own vote is on its disk, and has not been checked
@@ -300,7 +300,7 @@ class Disperser:
         self.check_timeouts()
 
     def check_timeouts(self) -> None:
-        if self._batch and self._clock.check_deadline(self._burst_end_time):
+        if self._batch and self._clock.check_deadline(self.burst.end_time):
             self._queue_batch()
         if self._takeovers:
             self._check_takeovers()
@@ -308,10 +308,6 @@ class Disperser:
 
     def _is_queued(self, dispersal: Dispersal) -> bool:
         return bool(dispersal.queued_count) or dispersal in self._batch
-
-    def _record_voting(self) -> None:
-        if self._burst_end_time == math.inf:
-            self._burst_end_time = self._clock.now + self._timing.burst_window_seconds
 
     def _queue_batch(self) -> None:
         batch, self._batch = self._batch, []
@@ -335,7 +331,7 @@ class Disperser:
     def _select_helper(self, dispersal: Dispersal) -> int | None:
         """Return a slower holder, if this peer has sent its quota and the voting will last."""
         cell, timing = self._cell, self._timing
-        is_long = self._clock.now >= self._burst_end_time + timing.pull_delay_seconds
+        is_long = self._clock.now >= self.burst.end_time + timing.pull_delay_seconds
         is_small = is_replicated(max(map(len, dispersal.fragments)), cell.slice_count)
         if (
             len(self._dispersals) <= VOTE_QUOTA
@@ -385,7 +381,7 @@ class Disperser:
                 sender.queue_fragment(dispersal, index, cell.holders[index])
         for index, holder in substitutes:
             sender.queue_copy(dispersal, index, holder)
-        is_burst = self._clock.now <= self._burst_end_time + self._timing.tick_interval_seconds
+        is_burst = self._clock.now <= self.burst.end_time + self._timing.tick_interval_seconds
         is_small = is_replicated(max(map(len, dispersal.fragments)), cell.slice_count)
         is_due = is_small and not is_burst
         if dispersal.voter not in self._epoch.registry.acceptors:
