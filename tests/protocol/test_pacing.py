@@ -35,8 +35,10 @@ def disperse_vote(uplink_kbps, slice_bytes, vote_count=1):
         disperser.disperse_vote(voter, bytes(8), [bytes(slice_bytes)] * cell.slice_count)
     times, idle_time = [], 0.0
     while parts.clock.deadline < math.inf:
-        parts.begin_check(parts.clock.deadline)
-        disperser.check_timeouts()
+        parts.clock.advance_time(parts.clock.deadline)
+        if not parts.clock.run_due_calls():
+            parts.clock.begin_check()
+            disperser.check_timeouts()
         for _, message in parts.take_messages():
             seconds = len(encode_messages([message])) * 8 / 1000 / uplink_kbps
             idle_time = max(idle_time, parts.clock.now) + seconds

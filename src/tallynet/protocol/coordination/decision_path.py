@@ -76,6 +76,7 @@ class DecisionPath:
             return
         self._decided = Decided(self._epoch.height + 1, decision_hash)
         self._relay.end_broadcasts()
+        self._disperser.handle_decision()
         self._silent_nodes |= self._relay.find_silent_nodes()
         for_servers = replace(self._decided, silent_nodes=self._silent_nodes)
         peers = [*self._relay.list_downstream_peers(), *self._disperser.voters]

@@ -76,6 +76,8 @@ class FragmentSender:
         self._replica_queue: _Queue = {}  # an admission does not wait for it
         self._transmissions: list[_Transmission] = []  # the recent ones
         self._idle_time = -math.inf  # when the uplink has sent all earlier fragments, by the hint
+        self._is_step_scheduled = False
+        self.is_ended = False  # by the height's decision
 
     @property
     def is_idle(self) -> bool:
@@ -155,5 +157,12 @@ class FragmentSender:
             for dispersal, _ in items:
                 dispersal.queued_count -= 1
                 dispersal.sent_time = self._idle_time
-        if queue:
-            self._clock.schedule_check(self._idle_time - SHORT_BURST_SECONDS / 2)
+        if queue and not self._is_step_scheduled:
+            self._is_step_scheduled = True
+            self._clock.call_at(self._idle_time - SHORT_BURST_SECONDS / 2, self._continue_sending)
+
+    def _continue_sending(self) -> None:
+        """A large vote takes hundreds of steps, so none runs the other components' checks."""
+        self._is_step_scheduled = False
+        if not self.is_ended and (self._queue or self._replica_queue):
+            self._send_fragments()
