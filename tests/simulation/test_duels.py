@@ -1,13 +1,23 @@
 """Several proposers compete, as under partial links, and each phase of a ballot is slow."""
 
+from collections import Counter
+
 import pytest
 
 from tallynet.consensus.messages import Accept
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.relay import RelayRequest
+from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.roles.proposer.supervisor import Phase
 from tallynet.protocol.services.routing.relay import Relay
-from tests.simulation.support import FIXED_RATES, run_round, start_network, submit_votes
+from tests.simulation.support import (
+    FIXED_RATES,
+    deliver_message,
+    run_round,
+    start_network,
+    submit_votes,
+)
 
 PHASE_SECONDS = 15  # as when each level of the relay tree waits for a silent peer
 
@@ -89,3 +99,23 @@ def count_preemptions_after_a_heal(partition_seconds, seed):
 def test_ballot_from_a_healed_partition_is_no_duel(partition_seconds):
     """If the higher ballot is the first to reach a quorum, no proposer is preempted."""
     assert sum(count_preemptions_after_a_heal(partition_seconds, seed) for seed in range(4))
+
+
+def test_backup_does_not_preempt_a_small_proposal_whose_chunks_are_slow():
+    simulation = start_network(2, FIXED_RATES, chunk_seconds=2.0, relay_chunk_bytes=40)
+    epoch = simulation.chain.epoch
+    proposer, backup = dict.fromkeys(epoch.layout.iterate_proposers(epoch.height))
+    relay = simulation.nodes[backup].process.peer._attempt.relay
+    submit_votes(simulation, simulation.nodes)
+    simulation.wait_until(relay.has_proposal, PHASE_SECONDS, "the proposal")
+    report = CellReport(epoch.height, level=1, cells=PeerSet.from_index(0), is_voting=True)
+    deliver_message(simulation, backup, backup, report)
+    counts = Counter()
+    simulation.hooks.on_send.append(
+        lambda process, _, frame: counts.update(
+            process.index for message in frame if type(message) is RelayRequest
+        )
+    )
+    simulation.wait_for_round(1, 4 * PHASE_SECONDS)
+
+    assert counts.keys() <= {proposer}

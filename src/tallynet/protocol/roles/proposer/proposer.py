@@ -239,7 +239,8 @@ class Proposer:
         """The sender of large labels answers pings late, and a new ballot would waste them."""
         timing, relay = self._timing, self._relay
         seconds = compute_chunk_wait(timing.initial_hedge_timeout_seconds, relay.tail_count)
-        return relay.delivery_seconds < min(seconds, timing.transfer_timeout_seconds)
+        is_timely = relay.delivery_seconds < min(seconds, timing.transfer_timeout_seconds)
+        return is_timely or relay.is_proposer_sending()
 
     def _renew_ballot(self) -> None:
         """Repeat phase 1 after a partition, in which the other side has started higher ballots.

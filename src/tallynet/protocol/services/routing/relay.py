@@ -159,6 +159,17 @@ class Relay:
         """Return whether at least the start of a proposal has arrived."""
         return any(broadcast.is_accept for broadcast in self._broadcasts.values())
 
+    def is_proposer_sending(self) -> bool:
+        """Return whether a proposer's next chunk is due here. Its answers wait behind the rest."""
+        start_time = self._clock.now - self._timing.transfer_timeout_seconds
+        return any(
+            not broadcast.chunks.is_complete
+            and broadcast.transfer_time > start_time
+            and broadcast.source == broadcast.ballot.peer
+            and broadcast.source not in self._detector.refusing
+            for broadcast in self._broadcasts.values()
+        )
+
     def get_transfer_deadline(self) -> float:
         """Return until when the proposal that is arriving in chunks is worth waiting for."""
         times = [
