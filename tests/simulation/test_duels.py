@@ -109,13 +109,15 @@ def test_backup_does_not_preempt_a_small_proposal_whose_chunks_are_slow():
     submit_votes(simulation, simulation.nodes)
     simulation.wait_until(relay.has_proposal, PHASE_SECONDS, "the proposal")
     report = CellReport(epoch.height, level=1, cells=PeerSet.from_index(0), is_voting=True)
-    deliver_message(simulation, backup, backup, report)
-    counts = Counter()
+    counts, deadline = Counter(), simulation.scheduler.now + 2 * PHASE_SECONDS
     simulation.hooks.on_send.append(
         lambda process, _, frame: counts.update(
             process.index for message in frame if type(message) is RelayRequest
         )
     )
-    simulation.wait_for_round(1, 4 * PHASE_SECONDS)
+    while simulation.chain.epoch.height == epoch.height and simulation.scheduler.now < deadline:
+        deliver_message(simulation, backup, backup, report)
+        simulation.scheduler.advance_time(0.5)
 
+    assert simulation.chain.epoch.round_number == 2
     assert counts.keys() <= {proposer}
