@@ -175,6 +175,19 @@ def test_wiped_phone_reports_a_vote_that_no_decision_lists_yet(has_gateway_signe
     assert get_status(simulation, other_phone).vote == "none"
 
 
+def test_wiped_phone_reports_an_unlisted_vote_after_all_signers_have_restarted():
+    """api-600"""
+    simulation, servers, (phone, other_phone, *_) = start_fleet(7, 14)
+    admit_votes(simulation, [phone])
+    simulation.wipe_peer(phone)
+    simulation.stop_peers(servers)
+    start_peers(simulation, [*servers, phone])
+
+    assert not simulation.chain.epoch.ledger.voters
+    assert get_status(simulation, phone).vote == "admitted"
+    assert get_status(simulation, other_phone).vote == "none"
+
+
 def test_wiped_phone_recognizes_its_vectors_of_old_and_expired_rounds():
     simulation, servers, (phone,) = start_fleet(5, 1, retained_round_count=5)
     for number in range(1, 8):

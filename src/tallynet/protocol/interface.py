@@ -36,6 +36,7 @@ class Table(enum.IntEnum):
     CERTIFICATE = 30  # by round: the signatures of its final result, for phones
     EVIDENCE = 31  # index 0: the result certificates that phones have shown, and the chain lacks
     ACTIVITY = 32  # by round: the phones that have joined, voted or confirmed in it
+    SIGNED_PHONES = 33  # by height: the phones whose receipts this server has signed
     # By 1 + the index of a part, named by the file's digest. Index 0 lists the files, and the
     # voters that are ready for the announced task.
     TASK_FILE = 40

@@ -14,6 +14,7 @@ HEIGHT_TABLES = (
     Table.ADMISSION,
     Table.VOTE_IDS,
     Table.CHOSEN,
+    Table.SIGNED_PHONES,
 )
 
 

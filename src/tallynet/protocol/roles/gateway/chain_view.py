@@ -4,6 +4,7 @@ from functools import lru_cache
 from typing import TypeVar
 
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.roles.gateway.admitted_phones import AdmittedPhones
 from tallynet.protocol.roles.gateway.answers import RefusalError
@@ -40,11 +41,13 @@ _Request = TypeVar("_Request", Vote, Confirmation, Presence, Read, Inquiry)
 class ChainView:
     """Its methods need a server list. A `round_number` must be decided, unless noted."""
 
-    def __init__(self, history: History, finality: Finality, states: HeightStates) -> None:
+    def __init__(
+        self, disk: Disk, history: History, finality: Finality, states: HeightStates
+    ) -> None:
         self._history = history
         self._finality = finality
         self.vote_ids = VoteIdIndex(history, states)
-        self.admitted_phones = AdmittedPhones(history)
+        self.admitted_phones = AdmittedPhones(disk, history)
         # A decision grows with the fleet, so no request may decode or hash one.
         self.get_decision_hash = lru_cache(CACHED_ROUND_COUNT)(self._compute_decision_hash)
         self._get_result = lru_cache(CACHED_ROUND_COUNT)(self._build_result)

@@ -131,7 +131,7 @@ class CertificateCollector:
     def handle_reply(self, sender: int, reply: SignatureReply) -> None:
         for round_number, attempt, voter in reply.admissions:
             admission = Admission(round_number, attempt)
-            self._view.admitted_phones.add_voter(reply.height, admission, voter)
+            self._view.admitted_phones.add_reported_voter(reply.height, admission, voter)
         if not self._collections or not (server := self._view.server_list.find_server(sender)):
             return
         # A certificate has no surplus signature, so one invalid one would spoil it. A signer with

@@ -19,7 +19,6 @@ from tallynet.protocol.roles.gateway.activity import PhoneActivity
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.evidence import Evidence
 from tallynet.protocol.roles.gateway.tunnel import Tunnel
-from tallynet.voter_protocol.bodies import Admission
 from tallynet.voter_protocol.keys import SigningKey
 from tallynet.voter_protocol.statements import NO_VOTE_ID, ServerStatement
 
@@ -78,9 +77,8 @@ class Signer:
         if self.explain_refusal() or not BOOTSTRAP_HEIGHT < height <= history.height:
             return
         position = history.epoch if height == history.height else history.get_decision(height)
-        admission = Admission(position.round_number, position.attempt)
-        for voter in message.admissions:
-            self._view.admitted_phones.add_voter(height, admission, voter)
+        if height == history.height:
+            self._view.admitted_phones.store_voters(message.admissions)
         if message.gateway == self._index:  # the leader may lack the same links
             for signer in self._tunnel.find_destinations():
                 self._tunnel.send_message(signer, message)
