@@ -37,6 +37,7 @@ from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.statements import NO_DIGEST, Vote
 
 MAX_ROUND_NUMBER = 2**31 - 1
+MAX_QUIET_LAG_SECONDS = 0.5
 PROGRESS_SECONDS = 10.0
 STARTUP_TIMEOUT_SECONDS = 900.0
 
@@ -122,6 +123,8 @@ class Shard:
             for peak_number, peak in enumerate(schedule.peaks, 1):
                 if 0 <= now - clock.get_start_time(peak) < peak.seconds:
                     number, rate = peak_number, peak.factor * schedule.peak_visits_per_second
+            if not number:  # a generator that is too slow only slows the virtual clock
+                now = max(now, time.time() - MAX_QUIET_LAG_SECONDS)
             if number:
                 voter = self._population.select_woken_voter(self._has_work)
             elif self._is_saturated():
