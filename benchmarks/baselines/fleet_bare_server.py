@@ -31,17 +31,23 @@ from tallynet.phone.platform import HttpRequest
 from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, TLS_KEY_NAME
 from tallynet.tally.histogram import count_votes
 from tallynet.tally.labels import Labels
+from tallynet.tally.vector import Vector
 from tallynet.voter_protocol.codec import PayloadCodec
 
 HOST, ROUND_NUMBER = "127.0.0.1", 2
 BASE_VOTE_COUNT = 300  # their plurality stands for the labels of round 1
 VISIT_TIMEOUT_SECONDS = 60.0
-BACKLOG = 4_096
+BACKLOG, LABELS_BYTES, COMMIT_SECONDS = 4_096, 35_000, 0.05
 
 
 class Server:
-    def __init__(self, plan: Plan, codec: PayloadCodec, labels: bytes, directory: Path) -> None:
-        self._plan, self._codec, self._labels, self._directory = plan, codec, labels, directory
+    def __init__(self, plan: Plan, base: Vector, directory: Path) -> None:
+        self._plan, self._base, self._directory = plan, base, directory
+        self._codec = PayloadCodec(plan.task, base)
+        # About the mean size of a gateway's answers, which are mostly differences.
+        self._labels = PayloadCodec(plan.task).encode_payload(Labels(base))[:LABELS_BYTES]
+        self._base_counts = np.zeros(len(base), np.int32)  # they would miss the cache in the table
+        self._commit: asyncio.Future | None = None  # the next fsync
         self._quorum, task = compute_quorum(plan.phone_count), plan.task
         dtype = np.min_scalar_type(self._quorum)
         self._counts = np.full((task.probe_count, task.class_count), 0, dtype)  # no page faults
@@ -62,6 +68,8 @@ class Server:
         start_cpu_seconds = time.process_time()
         await self._finished.wait()
         start_time = time.monotonic()
+        has_base = self._base != ABSTAIN
+        self._counts[has_base, self._base[has_base]] = self._base_counts[has_base]
         labels = self._counts.argmax(axis=1).astype(np.int32)
         labels[self._counts[np.arange(len(labels)), labels] == 0] = ABSTAIN
         self._codec.encode_payload(Labels(labels))
@@ -82,6 +90,11 @@ class Server:
             hashes.append(hasher.hash_rows(np.array([0, len(classes)]), classes, row[classes]))
         return np.concatenate(hashes)
 
+    async def _commit_votes(self) -> None:
+        await asyncio.sleep(COMMIT_SECONDS)
+        self._commit = None
+        await asyncio.to_thread(os.fdatasync, self._log)
+
     async def _handle_request(self, request: web.BaseRequest) -> web.Response:
         if request.method == "GET":
             return web.Response(body=self._labels)
@@ -89,9 +102,16 @@ class Server:
         if voter not in self._voters:
             vote = self._codec.decode_payload(payload).vector
             self._voters.add(voter)
-            self._counts.reshape(-1)[(self._row_offsets + vote)[vote != ABSTAIN]] += 1
+            self._base_counts += (is_base := vote == self._base)
+            probes = np.flatnonzero(~is_base & (vote != ABSTAIN))
+            np.add.at(
+                self._counts.reshape(-1),
+                self._row_offsets[probes] + vote[probes],
+                self._counts.dtype.type(1),
+            )
             os.write(self._log, voter.to_bytes(4) + len(payload).to_bytes(4) + payload)
-            await asyncio.to_thread(os.fdatasync, self._log)
+            self._commit = self._commit or asyncio.create_task(self._commit_votes())
+            await self._commit
             self._stored_count += 1
             if self._stored_count == self._quorum:
                 self._finished.set()
@@ -131,18 +151,10 @@ def main() -> None:
     network, votes, count = Network(plan), FleetVotes(plan), arguments.processes
     earlier_votes = np.stack([votes.generate_vote(1, voter) for voter in range(BASE_VOTE_COUNT)])
     base = count_votes(earlier_votes, 0).compute_labels()
-    codec, labels = (
-        PayloadCodec(plan.task, base),
-        PayloadCodec(plan.task).encode_payload(Labels(base)),
-    )
-    listener, voters = (
-        socket.create_server((HOST, 0), backlog=BACKLOG),
-        range(compute_quorum(plan.phone_count)),
-    )
-    url, context = (
-        f"https://{HOST}:{listener.getsockname()[1]}",
-        multiprocessing.get_context("fork"),
-    )
+    voters = range(compute_quorum(plan.phone_count))
+    listener = socket.create_server((HOST, 0), backlog=BACKLOG)
+    url, codec = f"https://{HOST}:{listener.getsockname()[1]}", PayloadCodec(plan.task, base)
+    context = multiprocessing.get_context("fork")
     results, is_ready = context.Queue(), context.Event()
 
     def drive_phones(index: int) -> None:
@@ -156,7 +168,7 @@ def main() -> None:
         network.create_server_directory(0, directory := Path(name, "server"))
         for index in range(count):
             context.Process(target=drive_phones, args=(index,), daemon=True).start()
-        server = Server(plan, codec, labels, directory)
+        server = Server(plan, base, directory)
         is_ready.set()
         time_limit = len(voters) / arguments.visits_per_second + 2 * VISIT_TIMEOUT_SECONDS
         figures = uvloop.run(asyncio.wait_for(server.serve_round(listener), time_limit))
