@@ -41,9 +41,14 @@ class Frontend:
         try:
             if retry_after_seconds:
                 raise RefusalError("overloaded", "this server admits no visit", retry_after_seconds)
-            body = await self._read_body(request, max_body_bytes)
-            query = dict(request.query)
-            answer = await self._submit_request(connection_id, start_time, route, query, body)
+            # No variable keeps the body while the request waits.
+            answer = await self._submit_request(
+                connection_id,
+                start_time,
+                route,
+                dict(request.query),
+                await self._read_body(request, max_body_bytes),
+            )
         except RefusalError as error:
             answer = error.answer
             self._report_refusal(route, answer.status_code, time.monotonic() - start_time)

@@ -93,21 +93,21 @@ class Worker:
         else:
             report_closure()
 
-    async def _submit_request(
+    def _submit_request(
         self,
         connection_id: int,
         start_time: float,
         route: str,
         query: Mapping[str, str],
         body: bytes,
-    ) -> Answer:
+    ) -> asyncio.Future[Answer]:
         if self._channel.unsent_bytes > MAX_UNSENT_BYTES:
             raise RefusalError("overloaded", "this server does not keep up with its requests")
         request_id = next(self._request_ids)
         self._answers[request_id] = self._loop.create_future()
         request = PhoneRequest(request_id, connection_id, start_time, route, query, body)
         self._channel.send_message(request)
-        return await self._answers[request_id]
+        return self._answers[request_id]
 
     def _handle_message(self, message: PhoneAnswer | JobRequest) -> None:
         if isinstance(message, JobRequest):
