@@ -25,7 +25,8 @@ Codecs are large, so each goes to a worker once.
 | TLS, HTTP | 1.6 ms for a connection with two requests | worker |
 | Decoding, digest, slices and parity | 1.5 ms | job |
 | Verifying a phone's signature | 0.08 ms | peer: the round trip to a worker costs as much |
-| Signing a receipt | 0.03 ms | peer: every gateway waits for it, so it must not queue behind one server's handshakes |
+| Signing receipts and participations | 0.03 ms each | job, from 16 in a batch; that is 7% of a saturated loop |
+| Decoding and sorting slices | 0.1 ms for each of four | job, for about 370 votes |
 
 Transcoding in the frontend, before the peer has seen the request, would save a copy, but anybody without a key could then order that work.
 
@@ -33,3 +34,73 @@ Transcoding in the frontend, before the peer has seen the request, would save a 
 
 One for each core would give `cluster start` 15 gateways × 32 processes. So there is one, and another whenever their own CPU time exceeds half a core each.
 On an oversubscribed machine they never get that much, and more of them would not help.
+
+Workers are never retired: at most one for each core stays, with about 60 MB and the heap that its busiest moment needed.
+
+The first rule for a hung worker was 20 s without a reply. On nine machines, peers whose own loop had been blocked that long then killed up to six healthy workers, since timers run before reads.
+The rule now counts 40 checks of the peer.
+
+## What each change gains
+
+Wrong guesses:
+
+- I expected workers to cost nothing. They cost CPU time, since each request now wakes two processes; they only raise the limit.
+- The commit that merges a batch's fragments claims that holders then count them together. They already did, in steps of 10 ms. Its gain is the dispatch of fewer messages.
+- With two slices of nine, each vote was encoded twice, to find out whether the compact form is smaller. That was half of the transcoding on saturated servers, and it ended with [more slices](registry.md).
+- The profile first showed 3.7 ms for a TLS handshake. In memory it took 2.9 ms, and 0.38 ms with X25519: that machine's OpenSSL configuration prefers P-384, so the load generator offered that key share, and
+  OpenSSL 3.0 has no fast code for it. The gateway pins no curve. That would override the operator's policy, exclude post-quantum groups, and cost a client with another share a round trip.
+
+Not done:
+
+| idea | why not |
+| --- | --- |
+| Fixed thresholds for glibc's `malloc` in the workers | 49 page faults less for each vote, but only 3 to 9% of the transcoding, and no less memory. |
+| Storing a phone's vote as bitmaps and plain classes | It would save most of the encoding and part of the counting, under a fifth of the total, for 31 KB a vote instead of 11 (calculated). |
+| One signature for a Merkle root of a batch's receipts | Signing is 4% of the total, and every client would need another check. |
+| Answering `GET /v1/state` in the worker | 1.5% of the total, and the worker's copy could call a final round not final. |
+
+## Where the rest goes
+
+A sampling profile of nine servers at 400 visits a second, about 320 of them votes with a base, on a machine with a load average of 40. It precedes the counting jobs, which move that work and do not remove it.
+
+| part | share | why it exceeds the roofline of one copy |
+| --- | --- | --- |
+| TLS and HTTP | 19% | A round needs two connections and four requests, through aiohttp. |
+| Transcoding | 17% | The roofline stores the phone's bytes. Slices by probe let four servers share the counting. |
+| Counting | 15% | Each slice is counted twice, so that a lost server delays no decision. |
+| Routes: parsing, the phone's key and signature, answers | 9% | The key is read from a page on the disk. |
+| Accepting, and the channels to the workers | 6% | |
+| Signing, and collecting signatures | 6% | Nine servers sign each receipt and each participation. |
+| Storage threads | 3% | Thirteen fragments, of which four rebuild the vote |
+| Frames, the log, timers, status requests | 25% | Mostly for each batch or second, so it shrinks with the rate. |
+
+The total was 11 ms for a visit. The same code costs half as much in a tight loop: a lightly loaded server runs each part with cold caches, after a wake-up.
+
+## Overload
+
+The first version refused in the peer: when 1,024 requests waited for certificates, or 256 for a worker. Seven servers of one core then got 1,200 visits a second, several times their capacity.
+They recovered by themselves, but one of the 16 load processes alone saw 22,000 reset connections, and visits ran into their timeout of 60 s. Each refused phone had tried all seven servers in each pass,
+so the refusals took the cores. Four changes, measured only together:
+
+- While the peer refuses votes, it marks each new connection, and the worker answers 503 by itself.
+- When the workers are behind too, the peer stops accepting. A closed connection sent its phone to the next server at once; one that waits in the kernel costs nothing.
+- `Retry-After` grows with the rate of refusals, to 10 s.
+- A phone ends its pass after two `overloaded` answers.
+
+A gateway also refuses once 128 requests have waited 3 s. On slow servers, the last of 1,024 would expire after all of its work.
+
+Five servers of one core, on a busy machine, were then offered 600 votes a second for 25 s, about 1.5 times their capacity. In three runs they kept 310 to 370 visits a second, no visit failed, p99 was 24 to 27 s,
+and the visits after the peak were normal within 5 s. A worker grew to 550 MB: a waiting connection takes 0.2 to 0.4 MB, much of it uvloop's TLS buffer.
+
+Counting jobs queue with new votes. With at most three in flight, they fell behind on saturated servers, and the decision came 6.7 s after the last receipt; with twelve, after 0.2 s (one run each, five servers of one core).
+
+## One log, not several
+
+The plan was several logs over the same holders, so that no leader carries every vote and a lost zone breaks no cell. Neither reason holds:
+
+- Up to 143 servers are one cell, so three lost servers of nine leave it a majority, whichever they are. `test_lost_zone_of_nine_servers_aborts_nothing` loses each zone. In the simulator, votes waited up to 9 s when the leader's zone was cut off.
+- The leader sees ids, never data. Its work took about 0.08 s a second at 320 votes a second. On nine separate machines, saturated at 1,700 a second, it took a quarter of its loop.
+  Two thirds of that were scans of all votes in flight, for each receipt and each check, and those now run once for each batch. The loops of the eight others were saturated too.
+
+What one server did carry alone was the counting, which more slices and the jobs have spread. Several logs would cut the votes that wait for a failover to a fraction, at the price of a cell index in every message, row and task of a cell, and of more batches.
+They become worthwhile once a holder takes several thousand votes a second.

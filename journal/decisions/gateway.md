@@ -68,7 +68,7 @@ a second kind of join. The phone's `public_key` in the registry is a hash, for w
 ## The HTTP server
 
 aiohttp, which takes 9 MB that only gateways import ([comparison](http-server.md)). It runs in its own thread and event loop, because the peer stops on any exception in its loop, and a parser's
-exception for bytes from the internet must not do that. Only bytes cross, which is where worker processes can be cut in. Connections are accepted by our own loop: aiohttp has no limit on
+exception for bytes from the internet must not do that. Only bytes cross, which is where [worker processes](gateway-workers.md) were later cut in. Connections are accepted by our own loop: aiohttp has no limit on
 their number, and a flood would take the descriptors of SQLite and of the other servers.
 
 The local API polls on every progress event. With 1,000 waiting requests that is quadratic, so the gateway takes callbacks, and ends each request itself.
@@ -110,9 +110,6 @@ fall between the votes: 25 aborts and 4,234 receipts, none violated, and every p
   It had no answer for lost labels, and its jitter came before `Retry-After`, not after it. Vectors test formats; only an implementation tests the rest.
 
 ## Not built
-
-**Worker processes.** `Frontend` needs only `submit_request`, so each worker can run one on a port with `SO_REUSEPORT`. Next, move `PayloadCodec.decode_payload`, the digest and `encode_slices` there: they need only the task, the previous labels
-and the slice count, and `PhoneVotes` already keeps slices, not vectors. Partial uploads and a phone's rate limit must stay in the peer, or be routed by voter.
 
 **Task changes.** A vote, a result and the status already carry a `Task`, and `ChainView.task` is the only source. It must become a function of the round. Append the next task to the result, and whether the phone has it to `Confirmation`.
 
