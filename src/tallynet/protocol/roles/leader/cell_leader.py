@@ -298,7 +298,7 @@ class CellLeader:
         missing = self._find_unannounced_voters()
         self._presence.watch_voters(missing, self._is_stalled, self._voting_time)
         if not self._get_committed()[1]:
-            self._presence.request_leases(missing, self._list_pending_voters(), self._voting_time)
+            self._presence.request_leases(missing, self._list_pending_voters, self._voting_time)
         self._announce_progress()
         if self._get_committed()[1]:
             # Otherwise each substitute would find the silent sources of its slices by itself.
@@ -318,6 +318,8 @@ class CellLeader:
         if proposed is not None and not is_blocked:
             self._tracker.request_returned_fragments(proposed.admissions)
             if self._clock.check_deadline(self._redirection_time):
+                if self._phones.has_requests:  # each pass examines every vote in flight
+                    self._redirection_time = self._clock.now + self._phone_batch_interval_seconds
                 self._tracker.request_missing_fragments(proposed.admissions)
                 if self._store.allows_hedges and not missing - self._detector.suspected:
                     self._tracker.hedge_last_votes(proposed.admissions)
@@ -356,8 +358,9 @@ class CellLeader:
 
     def _start_next_batch(self) -> None:
         """Send each holder one frame: the last batch's entry, the view, and the next request."""
-        pending, interval = self._list_pending_voters(), self._timing.batch_interval_seconds
-        if not (pending or self._presence.has_view_changed) or self._burst.check_extension():
+        interval = self._timing.batch_interval_seconds
+        is_needed = self._has_pending_voter() or self._presence.has_view_changed
+        if not is_needed or self._burst.check_extension():
             return
         if self._phones.has_requests:
             interval = self._phone_batch_interval_seconds
@@ -372,6 +375,7 @@ class CellLeader:
             return
         self._batch_time = self._clock.now
         self._clock.schedule_check(self._batch_time + interval)
+        pending = self._list_pending_voters()
         self._propose_entry(is_due=True)
         acceptors = self._presence.acceptors
         self._presence.share_view(
@@ -400,6 +404,10 @@ class CellLeader:
         return self._tracker.list_pending_voters(
             (self._log.proposed or self._log.committed).admissions
         )
+
+    def _has_pending_voter(self) -> bool:
+        log = self._log.proposed or self._log.committed
+        return self._tracker.has_pending_voter(log.admissions)
 
     def _find_unannounced_voters(self) -> PeerSet:
         peers = self._presence.acceptors & self._unlisted  # no phone announces its own vote
@@ -435,6 +443,8 @@ class CellLeader:
         """Append the durable votes if a batch is due, or if no other vote is on its way."""
         proposed = self._log.proposed
         if proposed is None or proposed.is_closed:
+            return
+        if not is_due and self._closing.stage is ClosingStage.OPEN and self._has_pending_voter():
             return
         durable = self._tracker.durable.items()
         batch = dict(sorted(vote for vote in durable if vote[0] not in proposed.admissions))

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from msgspec import Struct, field
 
@@ -94,13 +94,22 @@ class DispersalTracker:
 
     def list_pending_voters(self, admitted: Admissions) -> list[int]:
         """Return the voters whose announced votes may yet become durable."""
-        return [
+        return list(self._select_pending(self.uncommitted.items(), admitted))
+
+    def has_pending_voter(self, admitted: Admissions) -> bool:
+        """The newest votes are the likeliest, so it rarely examines more than one."""
+        newest = self._select_pending(reversed(self.uncommitted.items()), admitted)
+        return next(newest, None) is not None
+
+    def _select_pending(
+        self, votes: Iterable[tuple[int, tuple[VoteId, int]]], admitted: Admissions
+    ) -> Iterator[int]:
+        durable, suspected = self.durable, self._detector.suspected
+        return (
             voter
-            for voter, (_, announcer) in self.uncommitted.items()
-            if voter not in admitted
-            and voter not in self.durable
-            and announcer not in self._detector.suspected
-        ]
+            for voter, (_, announcer) in votes
+            if voter not in admitted and voter not in durable and announcer not in suspected
+        )
 
     def handle_receipts(self, sender: int, message: Receipts) -> None:
         if sender not in self._fragment_indices:

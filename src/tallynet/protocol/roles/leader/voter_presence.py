@@ -5,6 +5,7 @@ whose delegate or connected leader is absent.
 """
 
 import math
+from collections.abc import Callable
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
@@ -91,12 +92,15 @@ class VoterPresence:
         )
         self._leases.handle_announcement(voter, request, leader)
 
-    def request_leases(self, missing: PeerSet, pending: list[int], voting_time: float) -> None:
+    def request_leases(
+        self, missing: PeerSet, list_pending: Callable[[], list[int]], voting_time: float
+    ) -> None:
         """In a long round, the seconds that they save are not worth the phones' traffic."""
         voted_percent = 100 - 100 * len(missing) / max(1, len(self.acceptors))
         is_young = not self._timing.is_long_wait(self._clock.now - voting_time)
         if is_young and voted_percent >= LEASE_QUORUM_SHARE * self._settings.quorum_percent:
-            self._leases.request_leases(missing | (PeerSet.from_indices(pending) & self.acceptors))
+            pending = PeerSet.from_indices(list_pending()) & self.acceptors
+            self._leases.request_leases(missing | pending)
 
     def share_view(self, admitted: PeerSet) -> None:
         cell, epoch, detector = self._cell, self._epoch, self._detector
