@@ -1,5 +1,6 @@
 """Rounds of phones and ordinary peers in the simulator, with faults."""
 
+import pickle
 from collections import Counter
 from random import Random
 
@@ -10,11 +11,12 @@ from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import KEYFRAME_INTERVAL
 from tallynet.protocol.genesis import Removal
-from tallynet.protocol.interface import Key, Table, WriteBatch
+from tallynet.protocol.interface import Job, Key, Table, WriteBatch
 from tallynet.protocol.messages.dispersal import DispersalRequest, StoreFragments, UploadRequest
 from tallynet.protocol.messages.gateway import SignatureReply, SignatureRequest
 from tallynet.protocol.messages.tallying import CountIncrement, TaskResult
 from tallynet.protocol.records.decision import Abort
+from tallynet.protocol.roles.gateway.signer import sign_statements
 from tallynet.protocol.roles.gateway.vote_id_index import INDEXED_ROUND_COUNT
 from tallynet.voter_protocol.certificates import is_contradiction, is_receipt_violated
 from tallynet.voter_protocol.statements import (
@@ -283,6 +285,21 @@ def test_signatures_follow_the_fsync_of_what_they_state():
     fleet.run_round(1)
     fleet.fetch_results(fleet.phones, 1)
     assert len(checked_types) == 3
+
+
+@pytest.mark.parametrize("is_job_lost", [False, True])
+def test_large_batch_is_signed_by_a_job_with_a_copy_of_the_key(monkeypatch, is_job_lost):
+    sizes, compute_result = [], Job.compute_result
+
+    def compute_in_worker(job):
+        if job.function is not sign_statements:
+            return compute_result(job)
+        sizes.append(len(job.arguments[0]))
+        return None if is_job_lost else compute_result(pickle.loads(pickle.dumps(job)))
+
+    monkeypatch.setattr(Job, "compute_result", compute_in_worker)
+    Fleet(phone_count=40).run_round(1, servers=[0])  # each phone verifies its certificates
+    assert sizes
 
 
 def test_signer_with_a_wrong_key_spoils_no_certificate():

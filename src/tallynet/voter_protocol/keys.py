@@ -19,6 +19,10 @@ class SigningKey:
         point = self.private_key.public_key().public_numbers()
         self.public_key = b"\4" + point.x.to_bytes(32) + point.y.to_bytes(32)
 
+    def __reduce__(self) -> tuple[type["SigningKey"], tuple[int]]:
+        """A server passes its key to its own worker processes."""
+        return SigningKey, (self.private_key.private_numbers().private_value,)
+
     def create_signature(self, data: bytes) -> bytes:
         """Return a DER signature. It is deterministic (RFC 6979), so a simulation replays."""
         return self.private_key.sign(data, ec.ECDSA(hashes.SHA256(), deterministic_signing=True))

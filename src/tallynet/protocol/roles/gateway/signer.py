@@ -10,6 +10,7 @@ from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.interface import Job
 from tallynet.protocol.messages.gateway import PhoneAdmissions, SignatureReply, SignatureRequest
 from tallynet.protocol.records.confirmations import ConfirmationState
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
@@ -24,6 +25,13 @@ from tallynet.voter_protocol.statements import NO_VOTE_ID, ServerStatement
 
 # A merge of confirmations costs a commit with a set of the whole fleet, and a check of the peer.
 MERGE_INTERVAL_SECONDS = 0.2
+MIN_JOB_STATEMENT_COUNT = 16  # fewer take less time here than a job's round trip
+
+_Signatures = list[tuple[bytes, bytes]]  # each statement, with its signature
+
+
+def sign_statements(key: SigningKey, statements: list[bytes]) -> _Signatures:
+    return [(item, key.create_signature(item)) for item in statements]
 
 
 class Signer:
@@ -42,6 +50,7 @@ class Signer:
         is_ready: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
+        self._outbox = environment.outbox
         self._index = environment.identity.index
         self._disk = disk
         self._history = history
@@ -142,13 +151,25 @@ class Signer:
     ) -> None:
         """The reply also tells which of `phones` have a vote in the open attempt."""
         if encoded := [item.encode_record() for item in statements if item is not None]:
-            self._disk.call_after_sync(partial(self._send_signatures, gateway, encoded, phones))
+            self._disk.call_after_sync(partial(self._start_signing, gateway, encoded, phones))
+
+    def _start_signing(self, gateway: int, statements: list[bytes], phones: Sequence[int]) -> None:
+        def send_signatures(signatures: _Signatures | None) -> None:
+            self._send_signatures(
+                gateway, signatures or sign_statements(self._key, statements), phones
+            )
+
+        if len(statements) < MIN_JOB_STATEMENT_COUNT:
+            send_signatures(None)
+        else:
+            self._outbox.submit_job(
+                Job(sign_statements, (self._key,), (statements,)), send_signatures
+            )
 
     def _send_signatures(
-        self, gateway: int, statements: list[bytes], phones: Sequence[int]
+        self, gateway: int, signatures: _Signatures, phones: Sequence[int]
     ) -> None:
         if not self.explain_refusal():
-            signatures = [(item, self._key.create_signature(item)) for item in statements]
             admissions = tuple(
                 (admission.round_number, admission.attempt, voter)
                 for voter in phones
