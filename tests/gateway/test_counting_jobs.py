@@ -57,7 +57,9 @@ def test_round_is_exact_although_jobs_outlast_their_height(job_sizes, monkeypatc
     assert sum(job_sizes) >= len(fleet.phones)
 
 
-def test_slices_of_a_lost_job_are_counted_once(job_sizes, monkeypatch):
+@pytest.mark.parametrize("max_lost_count", [1, 100])
+def test_slices_of_a_lost_job_are_counted_once(job_sizes, monkeypatch, max_lost_count):
+    monkeypatch.setattr(slice_counter, "MAX_LOST_JOB_COUNT", max_lost_count)
     numbers, count_slices = itertools.count(), slice_counter.count_job_slices
     monkeypatch.setattr(
         slice_counter,

@@ -5,6 +5,7 @@ import contextlib
 import operator
 import os
 import time
+import types
 from unittest import mock
 
 import psutil
@@ -86,11 +87,25 @@ def test_job_of_a_dead_or_hung_worker_fails_and_the_next_one_runs(run_with_pool,
         assert await run_job(os._exit, arguments=(1,)) is None
         pids.append(await run_job(os.getpid))
         with monkeypatch.context() as patch:
-            patch.setattr(worker_pool, "HANG_TIMEOUT_SECONDS", 0.1)
+            patch.setattr(worker_pool, "MAX_SILENT_CHECK_COUNT", 1)
             assert await run_job(time.sleep, arguments=(10 * HANG_TIMEOUT_SECONDS,)) is None
         pids.append(await run_job(os.getpid))
         assert len({*pids, os.getpid()}) == 4
         assert not any(map(psutil.pid_exists, pids[:2]))
+
+    run_with_pool(run_test)
+
+
+def test_blocked_peer_takes_no_worker_for_hung(run_with_pool, monkeypatch):
+    async def run_test(run_job):
+        pid = await run_job(os.getpid)
+        job = asyncio.ensure_future(run_job(time.sleep, arguments=(1.5,)))
+        await asyncio.sleep(0.1)
+        read_time = time.monotonic
+        clock = types.SimpleNamespace(monotonic=lambda: read_time() + 3_600)
+        monkeypatch.setattr(worker_pool, "time", clock)
+        await job
+        assert await run_job(os.getpid) == pid
 
     run_with_pool(run_test)
 

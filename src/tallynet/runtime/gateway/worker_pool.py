@@ -33,7 +33,8 @@ from tallynet.runtime.logs import log_info, log_warning
 CHECK_INTERVAL_SECONDS = 0.5
 MAX_UTILIZATION = 0.5  # of one core by the mean worker; above it, another one is started
 SILENCE_TIMEOUT_SECONDS = 1.0  # then a worker gets nothing new while another one answers
-HANG_TIMEOUT_SECONDS = 20.0
+# Checks are counted instead of seconds, since a blocked or paused peer reads no reply.
+MAX_SILENT_CHECK_COUNT = 40
 MAX_SHARED_OBJECT_COUNT = 8  # that a worker keeps for later jobs; see `Job.shared`
 
 
@@ -86,6 +87,7 @@ class _WorkerHandle:
         self._shared_objects: OrderedDict[int, object] = OrderedDict()  # by `id`, oldest first
         self.is_ready = False
         self.wait_start_time = time.monotonic()  # of the oldest message without any reply since
+        self.silent_check_count = 0
         self.cpu_seconds = 0.0
 
     def pass_connection(self, connection: socket.socket, order: ConnectionOrder) -> bool:
@@ -125,7 +127,7 @@ class _WorkerHandle:
             callback(None)
 
     def _handle_message(self, message: PhoneRequest | JobResult | WorkerReport) -> None:
-        self.is_ready, self.wait_start_time = True, math.inf
+        self.is_ready, self.wait_start_time, self.silent_check_count = True, math.inf, 0
         if isinstance(message, PhoneRequest):
             self._listener.handle_request(self._channel, message)
         elif isinstance(message, JobResult):
@@ -194,7 +196,9 @@ class WorkerPool:
         now = time.monotonic()
         self._timer = self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_workers)
         for worker in list(self._workers):
-            if now > worker.wait_start_time + HANG_TIMEOUT_SECONDS:
+            worker.silent_check_count += worker.wait_start_time < now
+            if worker.silent_check_count > MAX_SILENT_CHECK_COUNT:
+                log_warning("gateway_worker_silent", pid=worker.process.pid)
                 self._remove_worker(worker)
         check_time, previous = self._usage
         self._usage = (now, {w: w.cpu_seconds for w in self._workers if w.is_ready})

@@ -33,6 +33,7 @@ STEP_NANOSECONDS = 10_000_000
 JOB_NANOSECONDS = 60_000_000
 # Under overload they queue with new votes, and must get enough turns to displace those.
 MAX_JOB_COUNT = 12
+MAX_LOST_JOB_COUNT = 5 * MAX_JOB_COUNT
 _JOB_START_COST_DIVISOR = 10  # this peer only reads and sends the slices
 _NANOSECONDS_PER_BYTE = 40
 _NANOSECONDS_PER_PROBE = 4
@@ -85,6 +86,7 @@ class SliceCounter:
         # With one slice, most holders would first rebuild each vote here.
         self._uses_jobs = cell.has_phones and cell.slice_count > 1
         self._job_count = 0  # of those whose votes are in `_counted`, and not in `_accumulator`
+        self._lost_job_count = 0
         self._job_results: list[Tally] = []
         self._is_cancelled = False
         self._corrupt_parity: set[VoteKey] = set()
@@ -215,13 +217,14 @@ class SliceCounter:
         return cost // _JOB_START_COST_DIVISOR
 
     def _handle_job_result(self, votes: list[VoteKey], result: Tally | DecodeError | None) -> None:
-        """After a failure, this peer counts by itself, which also finds a corrupt slice."""
+        """After a corrupt slice or many lost jobs, this peer counts by itself."""
         if self._is_cancelled:
             return
         if isinstance(result, Tally):
             self._job_results.append(result)
         else:
-            self._uses_jobs = False
+            self._lost_job_count += 1
+            self._uses_jobs &= result is None and self._lost_job_count < MAX_LOST_JOB_COUNT
             self._job_count -= 1
             self._counted.difference_update(votes)
             if lost_votes := [vote for vote in votes if not self._add_to_backlog(vote)]:
