@@ -121,6 +121,7 @@ class History:
         self._get_final_ledger = lru_cache(maxsize=CACHED_LEDGER_COUNT)(self._compute_final_ledger)
         self._placement_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each placement
         self._reset_heights: dict[int, list[int]] = {}  # the values of `reset_height`, by round
+        self._renewal_heights: set[int] = set()
         self._removal_heights: dict[int, int] = {}  # by removed peer
         self._released_layouts: dict[int, ReleasedLayout] = {}  # by height, in the open round
         self._reachability = RecentReachability(absence_seconds)
@@ -201,8 +202,7 @@ class History:
 
     def is_renewal(self, height: int) -> bool:
         """Return whether the decided `height` has ended with a checkpoint for returned servers."""
-        outcome = self.get_decision(height).outcome
-        return isinstance(outcome, Checkpoint) and bool(outcome.returned_servers)
+        return height in self._renewal_heights
 
     def read_decision(self, height: int) -> Decision | None:
         row = self._disk.read_row(Key(Table.DECISION, height))
@@ -362,6 +362,8 @@ class History:
         else:
             self._ledger = Ledger(decision.round_number + 1)
             self._snapshots.discard_rounds(decision.round_number + 1)
+        if isinstance(decision.outcome, Checkpoint) and decision.outcome.returned_servers:
+            self._renewal_heights.add(decision.height)
         if isinstance(decision.outcome, Abort):
             self._attempt_heights.append(decision.height + 1)
         self._sum_heights |= {item.round_number: decision.height for item in decision.stored}
