@@ -52,6 +52,7 @@ class CheckpointPolicy:
         self._start_time = self._clock.now
         # An abort may have left out servers with partial links, which a poll does not show.
         self.keeps_layout = False
+        self.is_periodic = False  # whether the checkpoint is one of the many of a long round
 
     @property
     def needs_complete_poll(self) -> bool:
@@ -85,11 +86,12 @@ class CheckpointPolicy:
         if mark is not None:
             self._outbox.count_mark(mark)
             self._polls.reset_timeout()
-            self.keeps_layout = mark in (
-                Mark.CHECKPOINT_FOR_RECOVERY,
-                Mark.CHECKPOINT_FOR_SIZE,
-                Mark.CHECKPOINT_FOR_PHONES,
-            ) or (mark is Mark.CHECKPOINT_FOR_SUM and not self._folds.is_recording_due)
+            self.is_periodic = mark in (Mark.CHECKPOINT_FOR_SIZE, Mark.CHECKPOINT_FOR_PHONES)
+            self.keeps_layout = (
+                self.is_periodic
+                or mark is Mark.CHECKPOINT_FOR_RECOVERY
+                or (mark is Mark.CHECKPOINT_FOR_SUM and not self._folds.is_recording_due)
+            )
             self._supervisor.begin_checkpoint()
 
     def _is_height_full(self) -> bool:

@@ -164,6 +164,8 @@ class DecisionBuilder:
         has_new_acceptors = not all(member.is_intermittent for member in joins)
         if keeps_layout and not (has_new_acceptors or plan.applied or plan.leaving):
             reachable = self._restrict_to_layout(reachable)
+        returned = reachable & self._find_returnable_servers()
+        keeps_layout &= returned <= epoch.layout.placement.reachable  # or they would hold nothing
         # A server that leaves with this decision may be one of the keepers. The outcome may rely
         # on the open round's sum, which a majority of the servers has.
         if collect_indices(plan.applied) & epoch.registry.servers:
@@ -258,8 +260,22 @@ class DecisionBuilder:
 
     def _restrict_to_layout(self, responders: PeerSet) -> PeerSet:
         """Return the layout's peers among `responders`, and as few others as a height needs."""
-        peers = responders & (self._epoch.layout.reachable - self._supervisor.unreachable)
+        peers = self._epoch.layout.reachable | self._find_returnable_servers()
+        peers = responders & (peers - self._supervisor.unreachable)
         return self._supervisor.blocked_leaders.extend_to_quorum(peers, responders)
+
+    def _find_returnable_servers(self) -> PeerSet:
+        """Return the absent servers that a periodic checkpoint lists again, if they answer.
+
+        An abort may have left one out for its partial links. It waits longer after each abort.
+        """
+        epoch = self._epoch
+        if not self._checkpoints.is_periodic:
+            return NO_PEERS
+        servers = epoch.registry.servers & epoch.layout.absent
+        if epoch.attempt > 1 and epoch.height - epoch.attempt_height < 2**epoch.attempt:
+            servers &= self._history.get_decision(epoch.attempt_height - 1).reachable
+        return servers
 
     def describe_fleet(self, leader: Leader, reachable: PeerSet) -> FleetState:
         has_enough_votes, evidence = self._supervisor.has_enough_votes, self._evidence
