@@ -69,3 +69,10 @@ for their disks (restarted: 2)". Neither 15 staggered restarts of real servers n
 | A denial counted once any reply repeated it, also one that was already in transit. | It counts 2 s after the first. |
 
 None of those 360 networks has a false report now. **Test:** `test_no_ready_peer_denies_the_quorum_after_a_restart_of_all` in `tests/simulation/test_status.py`.
+
+## A server that reaches no root with a quorum
+
+A backup now lends a server the count of its own tree, as it did for an outbound-only peer. The reply marks that count as *borrowed*, the mark travels down with it, and no server
+lends a borrowed count, so none circulates. An expiry in place of the mark would have delayed each true report by its length. Of 480 new simulated networks with random cuts, 11 had a lasting false
+report before, and none of those 11 has one now. A server whose root and both backups are outside the counted tree can still have one; none was seen.
+**Test:** `test_server_borrows_the_count_of_a_root_that_it_misses_until_the_quorum_is_lost` in `tests/simulation/test_status.py`.

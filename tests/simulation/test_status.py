@@ -11,9 +11,11 @@ from tallynet.protocol.messages.dispersal import CellView
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
+    FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
     count_sent_messages,
+    cut_links,
     get_status,
     list_running_peers,
     run_round,
@@ -222,3 +224,25 @@ def test_record_names_a_cohort_without_a_participant():
     simulation.stop_peers([6])
     run_round(simulation, range(6))
     assert simulation.nodes[0].process.peer.requests.get_record(1).absent_cohorts == ["ja"]
+
+
+@pytest.mark.parametrize(
+    ("seed", "server_count", "core", "cuts"),
+    [
+        (170, 7, [0, 2, 4, 5, 6], {2: [1, 3], 3: [5, 6]}),
+        (169, 7, [0, 1, 2, 4, 6], {3: [1, 2, 4, 5, 6], 5: [1, 2, 4]}),
+    ],
+)
+def test_server_borrows_the_count_of_a_root_that_it_misses_until_the_quorum_is_lost(
+    seed, server_count, core, cuts
+):
+    simulation = start_network(server_count, FIXED_RATES, seed)
+    for peer, others in cuts.items():
+        cut_links(simulation, [peer], others)
+        cut_links(simulation, others, [peer])
+    simulation.scheduler.advance_time(SETTLING_SECONDS)
+    assert {cause for cause, _ in collect_views(simulation, core)} == {"waiting_for_votes"}
+
+    simulation.cut_off_peers([*set(range(server_count)) - set(core), core[0]])
+    simulation.scheduler.advance_time(SETTLING_SECONDS)
+    assert {cause for cause, _ in collect_views(simulation, core[1:])} == {"no_quorum"}

@@ -22,6 +22,8 @@ class HeartbeatReply(Message, tag=91):
     quorum_reason: str = ""  # why the reachable acceptors are no quorum, despite their number
     # From a root. As the recipient's server, it misses a server; otherwise it asks for copies.
     needs_backups: bool = False
+    # `fleet_count` is that of another tree than the node's. No server passes it to a further one.
+    is_borrowed: bool = False
 
 
 class AttendanceRequest(AttemptMessage, tag=92):

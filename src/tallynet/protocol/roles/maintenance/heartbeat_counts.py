@@ -11,6 +11,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.monitoring import HeartbeatReply
 from tallynet.protocol.placement.subsets import Subset
 
 
@@ -22,6 +23,7 @@ class Report(NamedTuple):
 
 class BackupView(NamedTuple):
     fleet_count: int
+    is_borrowed: bool
     is_requesting: bool  # whether it asks for further copies
     expiry: float
 
@@ -44,7 +46,8 @@ class ServedNode:
     quorum_reason: str = ""  # as the root last reported it
     primary_expiry: float = -math.inf  # of the last heartbeat that was no copy for a backup
     needs_backups: bool = False  # according to `server`
-    server_view: tuple[int, PeerSet] | None = None  # its count, and the unreachable peers
+    server_view: HeartbeatReply | None = None  # its last reply that counts
+    is_borrowed: bool = False  # see `HeartbeatReply`
     is_quorum_denied: bool = False  # by the last reply of `server`, whatever a backup counts
     denial_time: float = -math.inf  # from then a denial counts; the backups answer first
     backups: list[int] = field(default_factory=list)  # that have been sent the last heartbeat

@@ -170,11 +170,13 @@ class Heartbeats:
             if served.is_quorum_denied and self._clock.now < served.denial_time:
                 served.send_time = min(served.send_time, served.denial_time)
                 return
-            served.server_view = (reply.fleet_count, reply.unreachable)
+            served.server_view = reply
             served.needs_backups, quorum_reason = reply.needs_backups, reply.quorum_reason
         elif sender in served.backups or reply.needs_backups:
             expiry = self._clock.now + self._timing.failover_timeout_seconds
-            served.backup_views[sender] = BackupView(reply.fleet_count, reply.needs_backups, expiry)
+            served.backup_views[sender] = BackupView(
+                reply.fleet_count, reply.is_borrowed, reply.needs_backups, expiry
+            )
             if sender not in served.backups:  # it denies the quorum until it has the copy
                 self._send_copies(served)
         else:
@@ -231,7 +233,7 @@ class Heartbeats:
             now = self._clock.now
             report_deadline = now if is_backup else now + self._timing.failover_timeout_seconds
             self._nodes[node] = ServedNode(
-                node, self.reachable_count, report_deadline, send_time=now
+                node, self.reachable_count, report_deadline, send_time=now, is_borrowed=True
             )
             self._clock.schedule_check(now)
         return self._nodes[node]
@@ -286,27 +288,32 @@ class Heartbeats:
 
     def _merge_counts(self, served: ServedNode, quorum_reason: str) -> None:
         """Adopt the server's count, unless only a backup has found a quorum."""
-        if served.server_view is None:
+        if (view := served.server_view) is None:
             return
-        count, unreachable = served.server_view
-        for peer, (backup_count, _, expiry) in served.backup_views.items():
+        count, unreachable = view.fleet_count, view.unreachable
+        served.is_borrowed = view.is_borrowed
+        views = sorted(served.backup_views.items(), key=lambda item: item[1].is_borrowed)
+        for peer, (backup_count, is_borrowed, _, expiry) in views:
             is_current = self._clock.now < expiry and peer not in self._detector.suspected
             if (
                 is_current
                 and self._is_below_quorum(count)
                 and not self._is_below_quorum(backup_count)
             ):
-                count, unreachable = backup_count, NO_PEERS
+                count, unreachable, served.is_borrowed = backup_count, NO_PEERS, is_borrowed
         self._set_fleet_count(served, count, unreachable, quorum_reason)
 
     def _build_reply(
         self, served: ServedNode, child: int, recipient: int, is_backup: bool
     ) -> HeartbeatReply:
         epoch, count, unreachable = self._history.epoch, served.fleet_count, served.unreachable
-        # A phone may be the only child of this root. It passes no count on, so none can circulate.
+        # The recipient may reach no root that counts the quorum. A phone passes no count on, and a
+        # server borrows none that is borrowed, so none can circulate.
+        own, is_borrowed = self._own, served.is_borrowed
         has_quorum = self.reachable_count is not None and not self.lacks_quorum
-        if has_quorum and self._is_below_quorum(count) and not epoch.is_server(recipient):
-            count, unreachable = self.reachable_count, NO_PEERS
+        may_borrow = not epoch.is_server(recipient) or (is_backup and own and not own.is_borrowed)
+        if has_quorum and self._is_below_quorum(count) and may_borrow:
+            count, unreachable, is_borrowed = self.reachable_count, NO_PEERS, True
         needs_backups = self._is_primary_root() and (
             served.node == ROOT_NODE if is_backup else self._check_missing_servers()
         )
@@ -317,6 +324,7 @@ class Heartbeats:
             unreachable=unreachable,
             quorum_reason=served.quorum_reason,
             needs_backups=needs_backups,
+            is_borrowed=is_borrowed,
         )
 
     def _is_primary_root(self) -> bool:
@@ -364,6 +372,7 @@ class Heartbeats:
                 served
             )
             unreachable = PeerSet.from_indices(itertools.islice(missing, MAX_NAMED_PEER_COUNT))
+        served.is_borrowed = False
         quorum_reason = self._explain_quorum() if served.node == ROOT_NODE else ""
         self._set_fleet_count(served, count, unreachable, quorum_reason)
 
