@@ -1,8 +1,11 @@
 """The tables of docs/protocol.md against the code."""
 
+import importlib
+import pkgutil
 import re
 from pathlib import Path
 
+from tallynet import protocol
 from tallynet.protocol.environment.health import TRANSITIONS, HealthState
 from tallynet.protocol.environment.request import Outcome
 from tallynet.protocol.environment.timing import Timing
@@ -54,3 +57,18 @@ def test_table_lists_each_transition():
 def test_tables_list_each_state_and_outcome():
     assert [row[0] for row in read_table("state")] == [state.name for state in HealthState]
     assert [row[0] for row in read_table("outcome")] == [outcome.name for outcome in Outcome]
+
+
+def test_table_lists_each_timeout_that_is_a_module_constant():
+    pattern = re.compile(
+        r"\w*(TIMEOUT|LEASE|LIFETIME|RETENTION|RENEWAL|HOLD|RETRY|BACKOFF)\w*_SECONDS"
+    )
+    modules = pkgutil.walk_packages(protocol.__path__, f"{protocol.__name__}.")
+    constants = {
+        (name, value)
+        for module in modules
+        for name, value in vars(importlib.import_module(module.name)).items()
+        if pattern.fullmatch(name)
+    }
+
+    assert constants == {(name, float(value)) for name, value, _ in read_table("constant")}
