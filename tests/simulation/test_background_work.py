@@ -1,6 +1,7 @@
 """Folds and repairs are bounded, and stay out of the open round's way."""
 
 from collections import Counter, defaultdict
+from unittest.mock import Mock
 
 import pytest
 
@@ -13,6 +14,7 @@ from tallynet.protocol.messages.relay import RelayReply
 from tallynet.protocol.messages.tallying import FragmentsReply, RestoreRequest, TaskResult
 from tallynet.protocol.placement import task_graph
 from tallynet.protocol.records.serialization import encode_value
+from tallynet.protocol.services.tallying.rebuild_window import MAX_PENDING_VOTE_COUNT, RebuildWindow
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
@@ -121,7 +123,9 @@ def test_rebuild_for_a_fold_fetches_each_vote_about_once():
     simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=FIXED_RATES, links=links))
     start_peers(simulation, range(60))
     cell = simulation.chain.epoch.layout.cells[0]
-    run_round(simulation, range(60))
+    submit_votes(simulation, range(60))
+    simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS)  # its downlinks are saturated
+    simulation.wait_for_catch_up(range(60), TIMEOUT_SECONDS)
     pairs = (cell.list_slice_holders(index, NO_PEERS) for index in range(cell.slice_count))
     proposer = get_status(simulation, 0).proposer
     simulation.stop_peers(next(pair for pair in pairs if proposer not in pair))
@@ -136,6 +140,16 @@ def test_rebuild_for_a_fold_fetches_each_vote_about_once():
     )
     wait_for_sums(simulation, ERASURE_SECONDS)
     assert len(counts) > 30 and counts.total() <= 1.5 * cell.slice_count * len(counts)
+
+
+def test_rebuild_on_a_fast_link_requests_few_votes_at_a_time():
+    simulation = start_network([build_member(i, 1_000_000) for i in range(3)], FIXED_RATES)
+    peer = simulation.nodes[0].process.peer
+    store = Mock(current_height=99, is_round_open=True, epoch=simulation.chain.epoch)
+    store.estimate_fragment_bytes.return_value = 100
+    window = RebuildWindow(peer._environment, store, peer._blobs)
+    missing = [(voter, bytes(16)) for voter in range(10 * MAX_PENDING_VOTE_COUNT)]
+    assert window.select_votes(missing, 0) == missing[:MAX_PENDING_VOTE_COUNT]
 
 
 def test_no_blob_travels_while_a_proposal_is_undecided():

@@ -7,9 +7,11 @@ import pytest
 
 from tallynet.protocol.chain.transfer_gate import BURST_SECONDS
 from tallynet.protocol.interface import Table
-from tallynet.protocol.messages.blobs import BlobRequest, StoreBlob
+from tallynet.protocol.messages.blobs import BlobReceipt, BlobRequest, StoreBlob
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.records.blob import hash_blob
+from tallynet.protocol.services.blobs.chunks import MAX_WINDOW_BYTES
+from tallynet.protocol.services.blobs.writer import MAX_CHUNK_COUNT
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -245,3 +247,28 @@ def test_blobs_expire_with_their_round():
     simulation.scheduler.advance_time(3)
     assert not list_keepers(simulation)
     assert not store_blob(simulation, 1, seconds=10)
+
+
+@pytest.mark.parametrize("blob_bytes", [100, 200_000])
+def test_fast_link_has_a_larger_but_limited_window(blob_bytes):
+    simulation = start_network([build_member(i, 1_000_000) for i in range(3)], FIXED_RATES)
+    blobs, chunk_sizes = [random.Random(seed).randbytes(blob_bytes) for seed in range(50)], {}
+
+    def store_blobs(service):
+        return [service.store_blob(1, data) for data in blobs].count(True) == len(blobs)
+
+    simulation.hooks.on_send.append(
+        lambda _, peer, frame: chunk_sizes.update(
+            ((peer, message.blob_hash), len(message.chunk.data))
+            for message in frame
+            if type(message) is StoreBlob and message.chunk
+        )
+    )
+    simulation.network.lost_types = {BlobReceipt}
+    poll_service(simulation, 0, store_blobs, seconds=1)
+    byte_count = sum(chunk_sizes.values())
+    assert len(chunk_sizes) <= MAX_CHUNK_COUNT and byte_count <= MAX_WINDOW_BYTES + blob_bytes
+    assert byte_count >= min(MAX_WINDOW_BYTES, MAX_CHUNK_COUNT * blob_bytes) // 2
+
+    simulation.network.lost_types = set()
+    assert poll_service(simulation, 0, store_blobs)

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from tallynet.protocol.chain import vote_erasure
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table, VoteState
@@ -19,6 +20,7 @@ from tests.simulation.support import (
     FIXED_RATES,
     PROBE_COUNT,
     TIMEOUT_SECONDS,
+    admit_votes,
     count_sent_messages,
     get_status,
     join_peers,
@@ -437,3 +439,26 @@ def test_lost_labels_are_elected_again_from_the_sum(server_count, lost_round, mi
         simulation.clients[server_count].read_labels(round_number)
     simulation.wait_for_answers(TIMEOUT_SECONDS)
     assert run_round(simulation, peers).decision.attempt == 1
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_each_commit_erases_a_limited_part_of_the_votes(monkeypatch, is_restarted):
+    monkeypatch.setattr(vote_erasure, "ERASED_BYTES_PER_COMMIT", 1)
+    monkeypatch.setattr(vote_erasure, "STEP_INTERVAL_SECONDS", 2)
+    simulation = start_network(5, FIXED_RATES)
+    for voter in range(5):
+        admit_votes(simulation, [voter])
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    height = simulation.chain.decisions[-1].height
+
+    def count_rows():
+        return len(simulation.nodes[0].storage.list_names(Table.FRAGMENT, height))
+
+    row_count = count_rows()
+    simulation.wait_until(lambda: count_rows() < row_count, TIMEOUT_SECONDS, "the first erasure")
+    assert count_rows() == row_count - 1 > 0
+
+    if is_restarted:
+        simulation.stop_peers([0])
+        simulation.start_peers([0])
+    simulation.wait_until(lambda: not count_rows(), TIMEOUT_SECONDS, "the last erasure")

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.chain.abandoned_rows import discard_abandoned_rows
-from tallynet.protocol.chain.vote_erasure import VoteIdEraser, erase_unneeded_votes
+from tallynet.protocol.chain.vote_erasure import VoteEraser, VoteIdEraser
 from tallynet.protocol.chain.vote_ids import archive_closed_sets
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.dispatcher import Handlers
@@ -84,6 +84,7 @@ class AttemptSequence:
         # Of this height, while the proposal is missing.
         self._chosen_hash = self._disk.read_row(Key(Table.CHOSEN, self._history.height))
         self._labelless: LabellessAttempt | None = None  # only while `attempt` is None
+        self.vote_eraser = VoteEraser(self._clock, self._disk, self._history)
         self.id_eraser = VoteIdEraser(self._clock, self._disk, self._history)
         self.attempt: Attempt | None = None
         self.postponed: PostponedStep | None = None
@@ -174,7 +175,7 @@ class AttemptSequence:
             ):
                 archive_closed_sets(self._disk, height)
         self.id_eraser.erase_next_ids()
-        erase_unneeded_votes(self._disk, history, decisions)
+        self.vote_eraser.handle_decisions(decisions)
         if ended is not None:
             self._inventory.handle_ended_height(ended.epoch.height, ended.store.fragment_store)
         self._freshness.handle_decisions(decisions)

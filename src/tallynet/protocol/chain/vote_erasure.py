@@ -1,38 +1,89 @@
 """Erases the votes that no ledger needs, and the vote ids of removed devices."""
 
+import math
+from collections.abc import Iterable
+
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.vote_ids import read_vote_ids, write_vote_ids
 from tallynet.protocol.environment.clock import Clock
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.records.decision import Checkpoint, Decision
+from tallynet.protocol.records.fragment_index import MIN_INDEXED_ROW_BYTES, FragmentIndexRow
 from tallynet.protocol.records.serialization import decode_value, encode_value
 
 # (a number of removed peers, a round): the archive has none of those peers before that round.
 ERASED_KEY = Key(Table.VOTE_IDS, 0)
 IDS_PER_STEP, STEP_INTERVAL_SECONDS = 50_000, 0.05  # a step takes about 10 ms
+ERASED_BYTES_PER_COMMIT = 2**22  # each is overwritten twice: in the WAL, and in the main file
 
 
-def erase_unneeded_votes(disk: Disk, history: History, decisions: list[Decision]) -> None:
-    """The deletions become durable together with `decisions`, which allow them.
+class VoteEraser:
+    """Deletes at most about `ERASED_BYTES_PER_COMMIT` with each commit, for which votes wait.
 
-    A checkpoint without a sum frees no earlier height, of which its round can have hundreds.
+    The first of those also stores the decision that allows it. A restart examines all heights.
     """
-    rounds = {stored.round_number for item in decisions for stored in item.stored}
-    rounds.update(
-        item.round_number for item in decisions if not isinstance(item.outcome, Checkpoint)
-    )
-    heights = {height: number for number in rounds for height in history.list_heights(number)}
-    heights |= {item.height: item.round_number for item in decisions}
-    keys = [
-        Key(table, height, name)
-        for height, number in sorted(heights.items())
-        if not history.needs_votes(number, height)
-        for table in (Table.FRAGMENT, Table.FRAGMENT_INDEX)
-        for name in sorted(disk.list_names(table, height))
-    ]
-    for key in keys:  # each pending deletion would slow `list_names`
-        disk.delete_row(key)
+
+    def __init__(self, clock: Clock, disk: Disk, history: History) -> None:
+        self._clock = clock
+        self._disk = disk
+        self._history = history
+        self._rounds: dict[int, int] = {}  # by height that may have rows to delete
+        self._keys: list[Key] = []  # of the height that is being erased
+        self._next_step_time = -math.inf
+        self._add_rounds(range(history.first_retained_round, history.epoch.round_number + 1))
+
+    def handle_decisions(self, decisions: list[Decision]) -> None:
+        """A checkpoint without a sum frees no earlier height, of which a round can have many."""
+        self._add_rounds(stored.round_number for item in decisions for stored in item.stored)
+        self._add_rounds(d.round_number for d in decisions if not isinstance(d.outcome, Checkpoint))
+        self._rounds |= {item.height: item.round_number for item in decisions}
+        self._delete_next_rows()
+
+    def check_timeouts(self) -> None:
+        is_due = (self._rounds or self._keys) and self._clock.check_deadline(self._next_step_time)
+        if is_due and self._delete_next_rows():
+            self._disk.request_sync()
+
+    def _add_rounds(self, round_numbers: Iterable[int]) -> None:
+        for number in round_numbers:
+            self._rounds |= dict.fromkeys(self._history.list_heights(number), number)
+
+    def _delete_next_rows(self) -> bool:
+        """Return whether there were any."""
+        keys, byte_count = [], 0
+        while byte_count < ERASED_BYTES_PER_COMMIT and (self._keys or self._rounds):
+            if not self._keys:
+                self._keys = self._list_unneeded_keys(next(iter(self._rounds)))
+                continue
+            key = self._keys.pop()
+            index_key = key._replace(table=Table.FRAGMENT_INDEX)
+            keys += [key, index_key]
+            byte_count += _estimate_row_bytes(self._disk.read_row(index_key))
+        for key in keys:  # each pending deletion would slow `list_names`
+            self._disk.delete_row(key)
+        if self._keys or self._rounds:
+            self._next_step_time = math.inf
+            self._disk.call_after_next_commit(self._schedule_step)
+        return bool(keys)
+
+    def _list_unneeded_keys(self, height: int) -> list[Key]:
+        round_number = self._rounds.pop(height)
+        names = self._disk.list_names(Table.FRAGMENT, height)
+        names |= self._disk.list_names(Table.FRAGMENT_INDEX, height)
+        if not names or self._history.needs_votes(round_number, height):
+            return []
+        return [Key(Table.FRAGMENT, height, name) for name in sorted(names)]
+
+    def _schedule_step(self) -> None:
+        self._next_step_time = self._clock.now + STEP_INTERVAL_SECONDS
+        self._clock.schedule_check(self._next_step_time)
+
+
+def _estimate_row_bytes(index_row: bytes | None) -> int:
+    if index_row is None:
+        return MIN_INDEXED_ROW_BYTES
+    return sum(byte_count for *_, byte_count in decode_value(index_row, FragmentIndexRow))
 
 
 class VoteIdEraser:

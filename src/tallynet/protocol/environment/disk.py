@@ -131,6 +131,11 @@ class Disk:
         else:
             callback()
 
+    def call_after_next_commit(self, callback: Callable[[], None]) -> None:
+        """Unlike `call_after_sync`, it also waits for deletions."""
+        self._is_sync_requested = True
+        self._next_callbacks.append(callback)
+
     def take_batch(self) -> WriteBatch | None:
         if not self.has_batch:
             return None

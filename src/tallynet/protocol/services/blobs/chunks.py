@@ -3,13 +3,15 @@
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.messages.blobs import ShareChunk
-from tallynet.protocol.placement.placement import DEFAULT_UPLINK_KBPS, MAX_KBPS, get_uplink_kbps
+from tallynet.protocol.placement.placement import DEFAULT_UPLINK_KBPS, get_uplink_kbps
 from tallynet.protocol.records.blob import is_valid_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 # Background transfers keep this much of a link's time unanswered, so no message waits for longer.
 WINDOW_SECONDS = 0.25
 MIN_WINDOW_BYTES = 1_200  # about one packet
+# On a fast link the disk is the limit: a keeper fsyncs each share, and votes wait for that commit.
+MAX_WINDOW_BYTES = 2**21
 
 
 class TransferWindows:
@@ -25,7 +27,7 @@ class TransferWindows:
         """
         members = self._history.epoch.registry.members
         kbps = get_uplink_kbps(members[owner]) if owner in members else DEFAULT_UPLINK_KBPS
-        byte_count = min(kbps, MAX_KBPS) * 1000 / 8 * WINDOW_SECONDS
+        byte_count = min(kbps * 1000 / 8 * WINDOW_SECONDS, MAX_WINDOW_BYTES)
         return max(
             MIN_WINDOW_BYTES, int(byte_count / (1 + self._detector.delays.get_delay(remote)))
         )

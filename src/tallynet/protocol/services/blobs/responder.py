@@ -63,7 +63,7 @@ class BlobResponder:
             return
         if not history.first_retained_round <= request.round_number <= history.epoch.round_number:
             return
-        indices = self._store.list_indices(request.round_number).get(request.blob_hash, set())
+        indices = self._store.list_blob_indices(*key)
         buffer, offset = self._buffers.pop((sender, *key), ShareBuffer()), 0
         if (chunk := request.chunk) is not None and list_missing_indices(indices, chunk.indices):
             if (share := buffer.add_chunk(chunk)) is not None:

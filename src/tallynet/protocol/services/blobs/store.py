@@ -26,6 +26,10 @@ class BlobStore:
             indices.setdefault(name[:BLOB_HASH_BYTES], set()).update(name[BLOB_HASH_BYTES:])
         return indices
 
+    def list_blob_indices(self, round_number: int, blob_hash: bytes) -> set[int]:
+        names = self._disk.list_names(Table.BLOB, round_number)
+        return {i for name in names if name.startswith(blob_hash) for i in name[BLOB_HASH_BYTES:]}
+
     def read_fragments(self, round_number: int, blob_hash: bytes) -> dict[int, bytes] | None:
         """Return no more than a rebuild needs, or None if an intact row cannot be read now."""
         names = self._disk.list_names(Table.BLOB, round_number)

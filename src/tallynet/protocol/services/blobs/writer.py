@@ -28,6 +28,7 @@ from tallynet.protocol.services.blobs.chunks import TransferWindows, cut_chunk
 from tallynet.protocol.services.blobs.store import BlobStore
 
 MESSAGE_OVERHEAD_BYTES = 128  # on the wire, with the hash and the packet's headers
+MAX_CHUNK_COUNT = 64  # unanswered ones, however small: a keeper fsyncs a file for each share
 
 
 @dataclass(eq=False)
@@ -187,7 +188,10 @@ class BlobWriter:
         if write.pending_request.is_due(peer, (peer, indices or height, offset), delay):
             message = StoreBlob(height, write.round_number, write.blob_hash, chunk)
             self._outbox.send_message(peer, message)
-        return MESSAGE_OVERHEAD_BYTES + (0 if chunk is None else len(chunk.data))
+        if chunk is None:
+            return MESSAGE_OVERHEAD_BYTES
+        min_bytes = self._windows.compute_window(self._index, self._index) // MAX_CHUNK_COUNT
+        return MESSAGE_OVERHEAD_BYTES + max(len(chunk.data), min_bytes)
 
     def _delegate_write(self, write: _Write, keepers: set[int]) -> None:
         """An executor with partial links is replaced, but only the proposer has the manifest."""

@@ -12,17 +12,16 @@ from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.records.fragment_index import MIN_INDEXED_ROW_BYTES, FragmentIndexRow
 from tallynet.protocol.records.serialization import decode_value, encode_value
 from tallynet.tally.steps import Steps, run_steps
 
 MAX_CACHED_BYTES = 2**23  # of the rows that were used last; the last one is kept at any size
-MIN_INDEXED_ROW_BYTES = 8_000  # a smaller row is read as quickly as its index
 READ_NANOSECONDS_PER_BYTE = 2
 INDEX_NANOSECONDS_PER_FRAGMENT = 2_000
 
 VoteKey = tuple[int, VoteId]  # with its voter
 _Row = dict[tuple[int, VoteId, int], bytes]  # by (voter, vote id, fragment index)
-_IndexRow = list[tuple[int, VoteId, int, int]]  # those keys, each with the size of its data
 
 
 class Location(Struct, frozen=True, gc=False):
@@ -73,7 +72,7 @@ class FragmentStore:
                 entries = _list_entries(row := self._load_row(name))
                 read_bytes = _count_bytes(row)
             else:
-                entries = decode_value(encoded, _IndexRow)
+                entries = decode_value(encoded, FragmentIndexRow)
             for voter, vote_id, fragment_index, byte_count in entries:
                 self._add_location((voter, vote_id), fragment_index, Location(name, byte_count))
             yield READ_NANOSECONDS_PER_BYTE * read_bytes + INDEX_NANOSECONDS_PER_FRAGMENT * len(
@@ -156,7 +155,7 @@ class FragmentStore:
         self._cached_rows[name] = row
 
 
-def _list_entries(row: _Row) -> _IndexRow:
+def _list_entries(row: _Row) -> FragmentIndexRow:
     return [(*key, len(data)) for key, data in row.items()]
 
 

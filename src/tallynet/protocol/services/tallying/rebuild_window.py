@@ -12,6 +12,8 @@ from tallynet.protocol.services.tallying.stored_sums import BlobStore
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
 UNCOMPRESSED_BYTES_PER_PROBE = 2
+# On a fast link, the CPU time of the requests and of the rebuilds is the limit.
+MAX_PENDING_VOTE_COUNT = 128
 
 
 class RebuildWindow:
@@ -33,7 +35,8 @@ class RebuildWindow:
         slice_bytes = store.estimate_fragment_bytes() or (
             UNCOMPRESSED_BYTES_PER_PROBE * self._probe_count // store.epoch.layout.slice_count
         )
-        free_count, votes = max(1, self._blobs.window_bytes // max(1, slice_bytes)), []
+        count = self._blobs.window_bytes // max(1, slice_bytes)
+        free_count, votes = min(max(1, count), MAX_PENDING_VOTE_COUNT), []
         for vote in missing:
             votes.append(vote)
             time = self._request_times.setdefault((vote, slice_index), now)
