@@ -39,3 +39,8 @@ Proposals of up to 20 KB take none of these paths, and send no further message.
 - A notice from the standby parent would find a lost relay without a hedge timeout. It costs every peer a message, and does nothing for the 20 children of a known substitute.
 - The 200 medium servers could each relay one copy. That saves 0.17 s, and adds a hop of 0.08 s (calculated). Small proposals would need a tree of their own.
 - Fast peers behind NAT could relay to servers, which would cut a server's copies from ten to under four (calculated). The tree would then depend on peers that no one can dial.
+
+## A refusal is answered
+
+A source without capacity first ignored a request. In `mass_dropout` with 20 real peers, its requester then waited a hedge timeout and that source's transfer delay, and had its labels after 13.9 s, against 5.7 s
+for the others. The source now answers with an empty chunk, and the next one is asked at once.

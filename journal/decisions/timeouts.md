@@ -66,3 +66,10 @@ a parent no longer counts its subtree for each unchanged heartbeat. That saved 5
   the peers then ping less, so the overload would return. The leases would also need the voters to resume their renewals first.
 - **Reported suspicions outlive a return.** A peer that a view or a poll listed is suspected by whoever first watches it in the next 20 s, until its first pong. Simulated `live_fleet` at 400 peers has up to a few
   hundred such false suspicions a round.
+
+## The module constants
+
+About 50 constants in `protocol/` had a duration. Twelve were timeouts of a kind that `Timing` already names, and now use that name; four equal batching delays became one constant. Three values changed: the longest backoff
+of a ballot from 45 s to `job_timeout`, that of the search for contacts from 16 s to `max_retry_delay`, and the first retry of a measurement from 5 s to the same. Ten limits remain constants, and have their own
+table, which a test keeps complete. Folding the three retention times into `repair_delay` was rejected: tests and operators give that one another meaning, and one of them is a privacy promise.
+So `protocol/` has 38 timeouts, and not 28. The stale overload of the last section is [fixed](../bugs/hang-701-stale-allowance-delays-the-close.md).

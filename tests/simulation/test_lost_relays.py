@@ -6,9 +6,11 @@ import pytest
 
 from tallynet.consensus.messages import Accept
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.round_trips import RETRANSMISSION_SECONDS
 from tallynet.protocol.messages.history import Decided, HistoryPage
-from tallynet.protocol.messages.relay import RelayChunk, RelayRequest
+from tallynet.protocol.messages.relay import ChunkRequest, RelayChunk, RelayRequest
 from tallynet.protocol.placement.delegation import iterate_delegates
+from tallynet.protocol.services.routing.relay import Relay
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -100,7 +102,7 @@ def record_chunk_senders(simulation, receivers):
     routes = set()
 
     def check_frame(process, destination, frame):
-        if destination in receivers and any(type(message) is RelayChunk for message in frame):
+        if destination in receivers and any(type(m) is RelayChunk and m.data for m in frame):
             routes.add((process.index, destination))
 
     simulation.hooks.on_send.append(check_frame)
@@ -131,3 +133,21 @@ def test_children_of_a_relay_that_falls_silent_fetch_only_their_missing_chunks(c
 
     simulation.wait_for_catch_up(children, FIXED_RATES.retry_delay_seconds)
     assert simulation.count_marks()[Mark.CHUNKS_REQUESTED] >= len(children)
+
+
+def test_child_whose_request_for_chunks_is_refused_asks_its_next_source_at_once(monkeypatch):
+    monkeypatch.setattr(Relay, "_can_serve", lambda *_: False)
+    simulation, parent, children = start_large_proposal()
+    simulation.stop_peers([parent])
+    request_times = {child: [] for child in children}
+
+    def record_request(process, _, frame):
+        if process.index in children and any(type(message) is ChunkRequest for message in frame):
+            request_times[process.index].append(simulation.scheduler.now)
+
+    simulation.hooks.on_send.append(record_request)
+    run_round(simulation, set(PEERS) - {parent})
+
+    gaps = [times[1] - times[0] for times in request_times.values() if len(times) > 1]
+    assert gaps
+    assert max(gaps) < RETRANSMISSION_SECONDS  # the least hedge timeout

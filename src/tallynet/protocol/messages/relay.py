@@ -30,7 +30,7 @@ class RelayChunk(AttemptMessage, tag=32):
     node: Natural
     ballot: Ballot
     index: Natural
-    data: bytes
+    data: bytes  # empty: the sender refuses a `ChunkRequest`
 
 
 class ChunkRequest(Message, tag=170):
@@ -39,6 +39,9 @@ class ChunkRequest(Message, tag=170):
     node: Natural
     ballot: Ballot
     start: Natural
+
+    def build_refusal(self) -> RelayChunk:
+        return RelayChunk(self.height, self.node, self.ballot, self.start, b"")
 
 
 class RelayReply(AttemptMessage, tag=29):

@@ -26,3 +26,5 @@ class ChosenChunks:
             for index, data in enumerate(self._tail[request.start :], request.start):
                 chunk = RelayChunk(self._height, request.node, self._ballot, index, data)
                 self._outbox.send_message(sender, chunk)
+        elif sender not in self._requesters:
+            self._outbox.send_message(sender, request.build_refusal())

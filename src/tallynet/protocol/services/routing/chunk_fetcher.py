@@ -61,6 +61,14 @@ class ChunkFetcher:
             self._progress_time = self._clock.now
             self._schedule_check()
 
+    def handle_refusal(self, sender: int) -> None:
+        """Ask the next source. Waiting would take a hedge timeout and the delay of `sender`."""
+        broadcast = self._broadcast
+        if broadcast is None or broadcast.is_ended or broadcast.chunks.is_complete:
+            return
+        if sender == broadcast.source and self._request_chunks(broadcast):
+            self._schedule_check()
+
     def handle_decided(self) -> None:
         """The client now waits for this transfer alone, so one request skips the hedge timeout."""
         if not self._is_chosen:

@@ -244,18 +244,17 @@ class Relay:
         if broadcast is not None and node in broadcast.redirected_nodes:
             broadcast.redirected_nodes.remove(node)
         else:
-            if (
-                broadcast := self._get_own_broadcast()
-            ) is None or broadcast.ballot != request.ballot:
-                return
-            limit = 1 + len(tree.get_child_nodes(broadcast.node)) // CHILDREN_PER_SUBSCRIBER
-            is_ahead = not request.start or request.start < len(broadcast.chunks.tail)
-            if not is_ahead or len(broadcast.subscribers) >= limit:
+            broadcast = self._get_own_broadcast()
+            if broadcast is None or not self._can_serve(broadcast, request):
+                self._outbox.send_message(sender, request.build_refusal())
                 return
             broadcast.subscribers[node] = sender
         self._send_chunks(broadcast, node, sender, request.start, is_repeated=True)
 
     def handle_chunk(self, sender: int, chunk: RelayChunk) -> None:
+        if not chunk.data:
+            self._fetcher.handle_refusal(sender)
+            return
         broadcast = self._broadcasts.get(chunk.node)
         if (
             broadcast is not None
@@ -396,6 +395,11 @@ class Relay:
     def _is_large(self, broadcast: Broadcast) -> bool:
         size = self._settings.relay_chunk_bytes
         return broadcast.chunks.count_full_chunks(size) > CHEAP_CHUNK_COUNT
+
+    def _can_serve(self, own: Broadcast, request: ChunkRequest) -> bool:
+        limit = 1 + len(self._layout.tree.get_child_nodes(own.node)) // CHILDREN_PER_SUBSCRIBER
+        is_ahead = not request.start or request.start < len(own.chunks.tail)
+        return own.ballot == request.ballot and is_ahead and len(own.subscribers) < limit
 
     def _should_redirect(self, broadcast: Broadcast) -> bool:
         """After a missed quorum or in an outage, the other sources may be unreachable too."""
