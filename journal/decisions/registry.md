@@ -42,7 +42,10 @@ The new cells moved one test's voter into the cell of the only relay, and its vo
 I did not want a second kind of join. But 1,000,000 signatures are 100 s on every server, again on each wiped one, and an operator who has the keys of an existing fleet should not wait for each phone to visit. A batch may overlap phones that have enrolled with
 the same key. My first version skipped any used index, which made the signer's ledger take the registered phone for the duplicate.
 
-On the same busy machine, with 1,000,000 imported phones: a restart took 2.2 s and 79 MB, a wiped server 13 s and 437 MB, and the database 260 MB. A ticket took 0.02 s.
+[The manual](../../docs/sizing.md#register-a-million-phones) has the figures of an idle machine. Its 670 enrollments a second, 25 minutes for 1,000,000, come from 48 clients that each wait for their answer;
+in a profile of one client, the TLS handshake took 60% of the time. I did not find the servers' own limit.
+
+On nine machines under a load of 1,700 visits a second, reading keys from the disk took 3.5% of the servers' main threads, and all code of the registry and the peer sets 9%.
 
 ## The number of heights
 
