@@ -122,15 +122,16 @@ def test_no_visit_and_no_status_makes_a_pass_over_the_fleet(work):
         assert not counts["decisions"], phase
 
 
-def test_ledger_of_an_earlier_height_replays_few_decisions(work):
+@pytest.mark.parametrize("is_ascending", [False, True])
+def test_ledger_of_an_earlier_height_replays_few_decisions(work, is_ascending):
     fleet = create_fleet(CHUNK_COUNT)
     history = fleet.get_peer(0)._history
     assert history.height > CHUNK_COUNT
-    for height in range(2, history.height):
+    for height in range(2, history.height)[:: 1 if is_ascending else -1]:
         work.clear()
         epoch = history.build_epoch(height)
         assert epoch.ledger.round_number == 1 and len(epoch.registry.phones) == 4 * (height - 2)
-        assert work["decisions"] <= HEIGHTS_PER_SNAPSHOT + 1
+        assert work["decisions"] <= (2 if is_ascending else HEIGHTS_PER_SNAPSHOT + 1)
 
 
 def test_round_ends_although_reports_with_new_voters_were_lost():

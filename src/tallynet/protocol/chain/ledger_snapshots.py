@@ -1,5 +1,6 @@
 """The ledgers of recent heights. A round with many phones has hundreds of checkpoints to replay."""
 
+from collections import ChainMap
 from collections.abc import Callable
 from functools import reduce
 
@@ -14,6 +15,7 @@ class LedgerSnapshots:
     def __init__(self, get_decision: Callable[[int], Decision]) -> None:
         self._get_decision = get_decision
         self._ledgers: dict[int, Ledger] = {}  # by height, ascending: that before its decision
+        self._last_result: dict[int, Ledger] = {}  # a fold or a repair visits heights in order
 
     def add_ledger(self, height: int, ledger: Ledger) -> None:
         """`ledger` follows an abort or a checkpoint."""
@@ -30,9 +32,12 @@ class LedgerSnapshots:
 
     def compute_ledger(self, round_number: int, first_height: int, height: int) -> Ledger:
         """Return that before the decision of `height`. The round began at `first_height`."""
-        starts = (h for h in range(height, first_height, -1) if h in self._ledgers)
-        start = next(starts, first_height)
+        ledgers = ChainMap(self._last_result, self._ledgers)
+        start = next((h for h in range(height, first_height, -1) if h in ledgers), first_height)
         decisions = map(self._get_decision, range(start, height))
         if start == first_height:
-            return compute_ledger(round_number, decisions)
-        return reduce(apply_decision, decisions, self._ledgers[start])
+            ledger = compute_ledger(round_number, decisions)
+        else:
+            ledger = reduce(apply_decision, decisions, ledgers[start])
+        self._last_result = {height: ledger}
+        return ledger
