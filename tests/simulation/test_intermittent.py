@@ -123,6 +123,15 @@ def test_replayed_proof_of_freshness_does_not_make_a_phone_ready(monkeypatch):
     simulation.wait_for_catch_up([3], 60)
 
 
+def check_only_first_vector_counts(simulation, first, second, round_number):
+    """Phone 3 refuses a vector that it has not sent at once, and `second` after the decision."""
+    third = [3] * PROBE_COUNT
+    assert wait_for_answer(simulation, 3, third, round_number) is VoteState.ALREADY_VOTED
+    run_round(simulation, range(3))
+    assert wait_for_answer(simulation, 3, second, round_number) is VoteState.ALREADY_VOTED
+    assert wait_for_answer(simulation, 3, first, round_number) is VoteState.ACKNOWLEDGED
+
+
 def test_wiped_phone_does_not_refuse_its_counted_vector_while_another_is_pending():
     simulation = start_network([build_member(i, is_intermittent=i == 3) for i in range(4)])
     first, second = [1] * PROBE_COUNT, [2] * PROBE_COUNT
@@ -134,6 +143,7 @@ def test_wiped_phone_does_not_refuse_its_counted_vector_while_another_is_pending
 
     assert wait_for_answer(simulation, 3, first) is VoteState.ACKNOWLEDGED
     assert poll_vote(simulation, 3, second) is VoteState.PENDING  # vote-571
+    check_only_first_vector_counts(simulation, first, second, round_number=1)
 
 
 def test_restored_phone_does_not_refuse_its_counted_vector_while_another_is_pending():
@@ -152,6 +162,7 @@ def test_restored_phone_does_not_refuse_its_counted_vector_while_another_is_pend
 
     assert wait_for_answer(simulation, 3, first, round_number=2) is VoteState.ACKNOWLEDGED
     assert poll_vote(simulation, 3, second, round_number=2) is VoteState.PENDING  # vote-571
+    check_only_first_vector_counts(simulation, first, second, round_number=2)
 
 
 @pytest.mark.parametrize("has_gateway_signed", [True, False])

@@ -479,8 +479,12 @@ def test_vote_in_flight_during_an_abort_is_answered(delay_seconds):
     assert len(list_abort_reasons(simulation)) == 1
 
 
+@pytest.mark.parametrize("reaches_leader", [False, True])
 @pytest.mark.parametrize(("first", "second"), [(FIRST, SECOND), (SECOND, FIRST)])
-def test_refused_vector_is_not_recovered_from_holders_without_the_log(first, second):
+def test_refused_vector_is_not_recovered_from_holders_without_the_log(
+    first, second, reaches_leader
+):
+    """A gateway that does not reach the leader announces `second` to a candidate without a log."""
     simulation, servers, (voter,) = start_fleet(7, 1, outbound_only_count=7)
     leader = get_status(simulation, 0).cell_leader
     survivors = [peer for peer in servers if peer != leader][:2]
@@ -498,11 +502,13 @@ def test_refused_vector_is_not_recovered_from_holders_without_the_log(first, sec
     simulation.hooks.on_send.insert(0, lose_standby_slices)
     assert wait_for_answer(simulation, voter, first) is VoteState.ACKNOWLEDGED
     assert not list_abort_reasons(simulation)
+    prefer_gateway(simulation, [voter], leader if reaches_leader else survivors[0])
     simulation.wipe_peer(voter)
     start_peers(simulation, [voter])
     assert poll_vote(simulation, voter, second) is VoteState.PENDING
+    stored_vote = simulation.nodes[voter].process.phone.phone.state.vote
     simulation.wait_until(  # the cell refuses `second`, with the receipt of `first`
-        lambda: get_status(simulation, voter).vote == "admitted", TIMEOUT_SECONDS, "the receipt"
+        lambda: stored_vote.receipt is not None, TIMEOUT_SECONDS, "the receipt"
     )
     assert poll_vote(simulation, voter, second) is VoteState.PENDING  # vote-571
     simulation.scheduler.advance_time(3)
