@@ -3,10 +3,13 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from tallynet.client import ApiError, ExpiredError, NoCountsError, PermissionRequiredError
+from tallynet.cluster.key_orders import append_order
 from tallynet.cluster.ledger import read_ledger
-from tallynet.cluster.signer import sign_as_operator
+from tallynet.cluster.server_lists import sign_server_list
+from tallynet.cluster.signer import open_signer, sign_as_operator
 from tallynet.protocol.records.settings_history import build_settings_order
 from tallynet.protocol.records.signatures import sign_change
 from tallynet.runtime.keys import generate_operator_key
@@ -107,3 +110,18 @@ def test_lower_minimum_needs_a_server_list_that_tells_the_phones(tmp_path):
         signed = Signed.decode_record((network.directory / "server_list.bin").read_bytes())
         content = ServerList.decode_record(signed.statement)
         assert (content.sequence, content.minimum_label_votes, content.quorum) == (2, 2, 3)
+
+
+def test_server_list_holds_under_the_orders_that_no_decision_has_recorded(tmp_path):
+    """The list can be recorded rounds after such an order, if its own submission fails."""
+    with create_network(tmp_path / "n", 1, 2, minimum_label_votes=3) as network:
+        network.start_servers(network.servers)
+        directory, client = network.directory, network.clients[0]
+        settings = replace(client.get_settings().settings, minimum_label_votes=1)
+        sign_server_list(directory, client, next_settings=settings)
+        with open_signer(directory, client) as signer:
+            append_order(signer, build_settings_order({"minimum_label_votes": 1}))
+
+        signed = Signed.decode_record(sign_server_list(directory, client)[-1].server_list)
+
+        assert ServerList.decode_record(signed.statement).minimum_label_votes == 1

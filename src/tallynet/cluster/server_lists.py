@@ -45,7 +45,7 @@ def sign_server_list(
     """Return the key orders to submit; the last has the new list. Removed peers leave the list.
 
     `tls_root` is empty for the platform's authorities, and None to keep the present one. The list
-    holds under the present settings, under those of pending orders, and under `next_settings`.
+    holds under the present settings, under each order yet to apply, and under `next_settings`.
     """
     with open_signer(directory, client) as signer:
         lists = signer.keyring.server_lists
@@ -66,7 +66,9 @@ def sign_server_list(
             rounds.append(client.get_status().last_final_round + 1)
         if tls_root is None:
             tls_root = previous.tls_root if previous else authority.tls_root
-        settings = [*network.settings.iterate_planned_settings(), *filter(None, [next_settings])]
+        unrecorded = [order for order in signer.keyring.orders if order.sequence > network.sequence]
+        planned = network.settings.iterate_planned_settings(unrecorded)
+        settings = [*planned, *filter(None, [next_settings])]
         try:
             content = ServerList(
                 signer.keyring.network_id,
