@@ -147,13 +147,19 @@ class PhoneRoutes:
         return self._phone is not None and self._phone.open_task != self._settings.task
 
     @property
+    def _may_have_changed_task(self) -> bool:
+        """Whether any round can have another task than the genesis, which may have returned."""
+        held = self._phone.state.final_result if self._phone else None
+        return self._has_new_task or (held is not None and held.statement.next_task is not None)
+
+    @property
     def _open_settings(self) -> Settings:
         """The task of the open round, in the form that the checks of a vote take."""
         return Settings(**asdict(self._phone.open_task if self._phone else self._settings.task))
 
     def _describe_status(self) -> PeerStatus:
         status = self._status
-        if self._phone is not None and self._has_new_task:  # `status` can be older than its task
+        if self._phone is not None and self._may_have_changed_task:  # `status` can be older
             task = asdict(self._phone.open_task)
             status = replace(status, key_sequence=max(1, status.key_sequence), **task)
         if (phone := self._phone) is None:
@@ -167,8 +173,10 @@ class PhoneRoutes:
                 progress=replace(status.progress, reason=reason),
             )
         else:
-            if not self._is_status_current(phone):
-                status = replace(status, pace=Pace(), accuracy=None)
+            if not self._is_status_current(phone):  # a list precedes each lower minimum
+                listed = phone.state.server_list.minimum_label_votes
+                minimum = min(status.minimum_label_votes, listed)
+                status = replace(status, pace=Pace(), accuracy=None, minimum_label_votes=minimum)
             status = adapt_status(status, phone, self._is_connected)
         error = status.progress.reason if status.cause == "storage_failing" else None
         erased_round = status.last_final_round  # a phone stores no other peer's vote
@@ -318,7 +326,8 @@ class PhoneRoutes:
         return labels
 
     async def _get_tally(self, request: Request) -> Response:
-        if not self._has_new_task:  # otherwise only the gateway knows the round's size
+        # Otherwise only a gateway knows the round's probe_count.
+        if self._ready_phone and not self._may_have_changed_task:
             parse_row_range(request, self._settings.probe_count)
         _, seconds = await self._require_final_round(request)
         read_tally = partial(read_result, _format_target(request))

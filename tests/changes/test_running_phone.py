@@ -1,0 +1,85 @@
+"""The HTTP API of a running phone, in a network whose task or settings have changed."""
+
+import hashlib
+
+import numpy as np
+import pytest
+
+from tallynet.cluster.manifest import load_cluster
+from tallynet.embedding import EmbeddedPeer
+from tallynet.phone import api
+from tallynet.phone.platform import ServerError
+from tests.cli.networks import create_network
+from tests.cluster.support import CLASS_COUNT, HANG_TIMEOUT_SECONDS, PROBE_COUNT, run_command
+
+
+@pytest.fixture
+def fleet(tmp_path, free_ports):
+    """Yield the directories that an order takes, and the clients of the server and the phone."""
+    create_network(tmp_path, free_ports, 1, 2, "--task-digest=first", "--minimum-label-votes=2")
+    cluster = load_cluster(directory := tmp_path / "network")
+    try:
+        run_command("cluster", "start", directory, "--peer=0")
+        with EmbeddedPeer(directory / "peers/0001") as phone:
+            clients = (cluster.peers[0].create_client(), phone.client)
+            yield (directory, directory / "peers/0000"), clients
+    finally:
+        run_command("cluster", "stop", directory)
+
+
+def run_round(clients, ready_task_file=None):
+    answer = clients[0].get_settings()
+    vote, digest = np.ones(answer.settings.probe_count, int), answer.settings.task_digest
+    for client in clients:
+        client.submit_vote(answer.round, vote, HANG_TIMEOUT_SECONDS, digest, ready_task_file)
+    for client in clients:
+        client.get_labels(answer.round, HANG_TIMEOUT_SECONDS)
+    return answer.round
+
+
+def switch_task(directories, clients, task_digest, probe_count):
+    (path := directories[0] / "task.bin").write_text(task_digest)
+    sizes = (f"--probes={probe_count}", f"--classes={CLASS_COUNT}")
+    run_command("task", "publish", *directories, path, *sizes, f"--task-digest={task_digest}")
+    while clients[0].get_settings().settings.task_digest != task_digest:
+        assert run_round(clients, hashlib.sha256(path.read_bytes()).hexdigest()) < 50
+
+
+def lose_status_requests(monkeypatch):
+    read_target = api.read_target
+
+    async def read_other_targets(target, *arguments):
+        if target == "/v1/status":
+            raise ServerError("no_answer", "the connection has failed")
+        return await read_target(target, *arguments)
+
+    monkeypatch.setattr(api, "read_target", read_other_targets)
+
+
+def test_phone_serves_the_rounds_of_another_task_after_a_return_to_the_first(fleet, monkeypatch):
+    directories, clients = fleet
+    run_command("settings", "set", *directories, "--minimum-label-votes=1")
+    switch_task(directories, clients, "second", 2 * PROBE_COUNT)
+    round_number, phone = run_round(clients), clients[1]
+    assert phone.get_status().task_digest == "second"
+    lose_status_requests(monkeypatch)
+    switch_task(directories, clients, "first", PROBE_COUNT)
+
+    tally = phone.get_tally(round_number, PROBE_COUNT + 1, PROBE_COUNT + 4, HANG_TIMEOUT_SECONDS)
+
+    assert tally.counts.tolist() == [2, 2, 2]
+    assert phone.get_status().task_digest == "first"
+
+
+def test_old_status_of_a_gateway_does_not_hide_a_lower_minimum(fleet, monkeypatch):
+    """A keyboard checks the minimum of its peer's status before it spells private words."""
+    directories, clients = fleet
+    run_round(clients)
+    assert clients[1].get_status().minimum_label_votes == 2
+    lose_status_requests(monkeypatch)
+    run_command("settings", "set", *directories, "--minimum-label-votes=1")
+    run_round(clients)
+
+    status = clients[1].get_status()
+
+    assert (status.state, status.last_final_round, status.minimum_label_votes) == ("ready", 2, 1)
