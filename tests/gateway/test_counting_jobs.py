@@ -1,17 +1,28 @@
 """Jobs count most slices in a cell with phones. The simulator compares each tally with its own."""
 
 import itertools
+import pickle
 
 import pytest
 
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.interface import Job
 from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.records.cell_log import get_vote_id
+from tallynet.protocol.records.manifest import encode_part
 from tallynet.protocol.services.tallying import slice_counter
+from tallynet.simulation.margins import wait_for_shares
 from tallynet.simulation.node import Process
+from tallynet.tally import steps
+from tallynet.tally.accumulator import sum_page
 from tallynet.tally.vector import compute_vector_digest
 from tests.gateway.simulated import Fleet, generate_vector
-from tests.simulation.support import deliver_message, read_tally, request_checkpoint
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    deliver_message,
+    read_tally,
+    request_checkpoint,
+)
 
 
 @pytest.fixture
@@ -92,3 +103,24 @@ def test_corrupt_slice_of_a_job_is_restored(job_sizes):
 
     finish_round(fleet)
     assert job_sizes and fleet.simulation.count_marks()[Mark.SLICE_UNDECODABLE]
+
+
+def test_pages_are_merged_and_encoded_by_jobs_or_else_by_the_peer(monkeypatch):
+    """The simulator declines half of the optional jobs."""
+    functions, compute_result = set(), Job.compute_result
+
+    def compute_in_worker(job):
+        functions.add(job.function)
+        return pickle.loads(pickle.dumps(compute_result(pickle.loads(pickle.dumps(job)))))
+
+    monkeypatch.setattr(Job, "compute_result", compute_in_worker)
+    monkeypatch.setattr(steps, "MIN_REMOTE_NANOSECONDS", 0)
+    monkeypatch.setattr(steps, "MAX_STEP_ENTRY_COUNT", 4)
+    fleet = Fleet(9, 40)
+    fleet.submit_votes(fleet.phones[:15], 1)
+    request_checkpoint(fleet.simulation)
+
+    finish_round(fleet)
+    wait_for_shares(fleet.simulation, TIMEOUT_SECONDS)
+    read_tally(fleet.simulation, 1, 1)
+    assert {sum_page, encode_part} <= functions

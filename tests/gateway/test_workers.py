@@ -74,6 +74,7 @@ def run_with_pool(tmp_path):
 
         with contextlib.closing(pool := worker_pool.WorkerPool(tmp_path, None)):
             pool.start()
+            run_job.pool = pool
             await asyncio.wait_for(run_test(run_job), HANG_TIMEOUT_SECONDS)
 
     return lambda run_test: asyncio.run(serve_test(run_test))
@@ -106,6 +107,21 @@ def test_blocked_peer_takes_no_worker_for_hung(run_with_pool, monkeypatch):
         monkeypatch.setattr(worker_pool, "time", clock)
         await job
         assert await run_job(os.getpid) == pid
+
+    run_with_pool(run_test)
+
+
+def test_optional_job_is_declined_while_the_workers_are_busy(run_with_pool, monkeypatch):
+    monkeypatch.setattr(worker_pool, "MAX_FREE_JOB_COUNT", 1)
+    monkeypatch.setattr(worker_pool, "MIN_PARALLEL_WORKER_COUNT", 1)
+
+    async def run_test(run_job):
+        await run_job(os.getpid)
+        large = bytes(5_000_000)  # many reads and writes of the channel
+        job, future = Job(bytes, (), (large,), is_optional=True), asyncio.Future()
+        assert run_job.pool.start_job(job, future.set_result)
+        assert not run_job.pool.start_job(job, future.set_result)
+        assert await future == large
 
     run_with_pool(run_test)
 

@@ -82,6 +82,7 @@ class Job(NamedTuple):
     function: Callable[..., object]  # it takes `shared`, then `arguments`, and never returns None
     shared: tuple[object, ...]  # large objects that recur; each is sent to a process only once
     arguments: tuple[object, ...]
+    is_optional: bool = False  # the driver reports it as lost unless a process is free for it
 
     def compute_result(self) -> object:
         return self.function(*self.shared, *self.arguments)

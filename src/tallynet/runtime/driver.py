@@ -407,7 +407,9 @@ class Driver(PeerDriver):
                 self._report_event(partial(self.peer.handle_job_result, callback, result))
 
         if self.admission is None or not self.admission.pool.start_job(job, report_result):
-            self._loop.call_soon(lambda: report_result(job.compute_result()))
+            self._loop.call_soon(
+                lambda: report_result(None if job.is_optional else job.compute_result())
+            )
 
     def _start_write(self, batch: WriteBatch) -> None:
         if not self.stopped.done():

@@ -359,7 +359,9 @@ class Process(PeerDriver):
 
         def finish_job() -> None:
             if self.is_running:
-                self.add_event("job", self.peer.handle_job_result, callback, job.compute_result())
+                is_declined = job.is_optional and self._random.random() < 0.5
+                result = None if is_declined else job.compute_result()
+                self.add_event("job", self.peer.handle_job_result, callback, result)
 
         scenario = self._scenario
         delay = self._random.uniform(scenario.min_sync_seconds, scenario.max_sync_seconds)

@@ -7,17 +7,22 @@ size, however many votes it has. Its pages are narrowed, which halves that size.
 
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import islice
 
 import numpy as np
 
 from tallynet.tally import steps
-from tallynet.tally.histogram import Tally, count_votes, merge_rows
+from tallynet.tally.histogram import RowEntries, Tally, collect_entries, count_votes, sum_entries
 from tallynet.tally.paged_tally import PagedTally, iterate_page_ranges
-from tallynet.tally.steps import MERGE_NANOSECONDS, Steps
+from tallynet.tally.steps import MERGE_NANOSECONDS, Call, Steps, run_calls
 from tallynet.tally.vector import compute_boundaries
 
 # A small sum is merged only after this many steps' entries, because each merge visits every row.
 _MINIMUM_MERGE_STEP_COUNT = 8
+
+
+def sum_page(entries: RowEntries, voter_count: int) -> Tally:
+    return sum_entries(entries, voter_count).narrow_entries()
 
 
 class Accumulator:
@@ -72,11 +77,20 @@ class Accumulator:
         for page in self._pages:
             row_lengths[page.start - self.start : page.stop - self.start] += page.row_lengths
             yield page.stop - page.start
-        offsets, merged = compute_boundaries(row_lengths), []
-        for start, stop in iterate_page_ranges(offsets, self.start, steps.MAX_STEP_ENTRY_COUNT):
-            merged.append(merge_rows(self._pages, start, stop, self.voter_count).narrow_entries())
-            self._pages = [page for page in self._pages if page.stop > stop]  # frees the others
-            yield MERGE_NANOSECONDS * int(offsets[stop - self.start] - offsets[start - self.start])
+        offsets, merged = compute_boundaries(row_lengths), list[Tally]()
+        ranges = iterate_page_ranges(offsets, self.start, steps.MAX_STEP_ENTRY_COUNT)
+        while window := list(islice(ranges, steps.PARALLEL_CALL_COUNT)):
+            calls = [
+                Call(
+                    sum_page,
+                    (collect_entries(self._pages, start, stop), self.voter_count),
+                    MERGE_NANOSECONDS
+                    * int(offsets[stop - self.start] - offsets[start - self.start]),
+                )
+                for start, stop in window
+            ]
+            self._pages = [page for page in self._pages if page.stop > window[-1][1]]  # frees them
+            merged += yield from run_calls(calls)
         self._pages, self._tally_count, self._waiting_entry_count = merged, 1, 0
         self._merged_entry_count = sum(len(page.classes) for page in merged)
 

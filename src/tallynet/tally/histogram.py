@@ -4,6 +4,7 @@ import hashlib
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from itertools import chain, pairwise
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -165,12 +166,42 @@ def merge_tallies(tallies: Sequence[Tally]) -> Tally:
     return merge_rows(tallies, *ranges.pop(), sum(tally.voter_count for tally in tallies))
 
 
+@dataclass(frozen=True, eq=False)
+class RowEntries:
+    """What several tallies have for the probes `start` to `stop` - 1, in lists of their arrays."""
+
+    start: int
+    stop: int
+    rows: list[IntegerArray]  # counted from `start`
+    lengths: list[IntegerArray]  # of those rows
+    classes: list[Integers]
+    counts: list[Integers]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A few long arrays are pickled much faster than hundreds of short ones."""
+        lists = (self.rows, self.lengths, self.classes, self.counts)
+        return RowEntries, (self.start, self.stop, *([np.concatenate(item)] for item in lists))
+
+    def select_rows(self, start: int, stop: int) -> "RowEntries":
+        rows, lengths = np.concatenate(self.rows) + self.start, np.concatenate(self.lengths)
+        is_selected = (rows >= start) & (rows < stop)
+        entries = is_selected.repeat(lengths)
+        classes, counts = (np.concatenate(item)[entries] for item in (self.classes, self.counts))
+        rows, lengths = rows[is_selected] - start, lengths[is_selected]
+        return RowEntries(start, stop, [rows], [lengths], [classes], [counts])
+
+
 def merge_rows(tallies: Sequence[Tally], start: int, stop: int, voter_count: int) -> Tally:
     """Return the sum of the entries that `tallies` have for the probes `start` to `stop` - 1.
 
     At least one must have such a probe. Counts may be negative, if each sum is 0 to `voter_count`.
     """
-    row_indices = np.arange(stop - start + 1, dtype=np.int64)
+    return sum_entries(collect_entries(tallies, start, stop), voter_count)
+
+
+def collect_entries(tallies: Sequence[Tally], start: int, stop: int) -> RowEntries:
+    """The result shares the memory of `tallies`."""
+    row_indices = np.arange(stop - start, dtype=np.int64)
     rows, lengths, classes, counts = [], [], [], []
     for tally in tallies:
         first, last = max(start, tally.start), min(stop, tally.stop)
@@ -180,16 +211,23 @@ def merge_rows(tallies: Sequence[Tally], start: int, stop: int, voter_count: int
             lengths.append(offsets[1:] - offsets[:-1])
             classes.append(tally.classes[offsets[0] : offsets[-1]])
             counts.append(tally.counts[offsets[0] : offsets[-1]])
+    return RowEntries(start, stop, rows, lengths, classes, counts)
+
+
+def sum_entries(source: RowEntries, voter_count: int) -> Tally:
+    start, stop = source.start, source.stop
     # An entry is the bit fields (row, class, count), so one vectorized sort moves all three.
-    entries = np.concatenate(classes, dtype=np.int64)
+    entries = np.concatenate(source.classes, dtype=np.int64)
     class_bits, count_bits = int(entries.max(initial=0)).bit_length(), voter_count.bit_length()
     if (stop - start).bit_length() + class_bits + count_bits > _INT64_BITS:
-        halves = pairwise((start, (start + stop) // 2, stop))
-        return concatenate_tallies([merge_rows(tallies, *half, voter_count) for half in halves])
+        halves = (
+            source.select_rows(*half) for half in pairwise((start, (start + stop) // 2, stop))
+        )
+        return concatenate_tallies([sum_entries(half, voter_count) for half in halves])
     count_mask = (1 << count_bits) - 1
-    entries |= (np.concatenate(rows) << class_bits).repeat(np.concatenate(lengths))
+    entries |= (np.concatenate(source.rows) << class_bits).repeat(np.concatenate(source.lengths))
     entries <<= count_bits
-    entries |= np.concatenate(counts, dtype=np.int32) & count_mask
+    entries |= np.concatenate(source.counts, dtype=np.int32) & count_mask
     entries.sort()
     # Sums are taken modulo 2^`count_bits`, so neither the other fields nor an overflow matter.
     sums = entries.astype(np.uint32).cumsum(dtype=np.uint32)
@@ -200,7 +238,7 @@ def merge_rows(tallies: Sequence[Tally], start: int, stop: int, voter_count: int
     totals &= count_mask
     if not totals.all():
         keys, totals = keys[totals != 0], totals[totals != 0]
-    row_offsets = keys.searchsorted(row_indices << class_bits)
+    row_offsets = keys.searchsorted(np.arange(stop - start + 1, dtype=np.int64) << class_bits)
     keys &= (1 << class_bits) - 1
     return Tally(
         start, stop, voter_count, row_offsets, keys.astype(np.int32), totals.view(np.int32)

@@ -15,7 +15,7 @@ from tallynet.protocol.roles.gateway.answers import Answer
 
 # It accompanies the descriptor of each connection: a `ConnectionOrder`.
 CONNECTION_HEADER = struct.Struct("=QQQ")
-READ_BYTES = 2**17
+READ_BYTES = 2**19
 _FRAME_HEADER = struct.Struct("=Q")  # the size of a pickled list of messages
 
 
@@ -76,8 +76,10 @@ class Channel:
         self._loop = asyncio.get_running_loop()
         self._messages: list[object] = []
         self._input, self._output = bytearray(), bytearray()
+        self._buffer = memoryview(bytearray(READ_BYTES))
         self._is_blocked = self._is_closed = False
         connection.setblocking(False)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, READ_BYTES)
         self._loop.add_reader(connection.fileno(), self._read_frames)
 
     @property
@@ -120,18 +122,19 @@ class Channel:
 
     def _read_frames(self) -> None:
         try:
-            data = self._socket.recv(READ_BYTES)
+            data = self._buffer[: self._socket.recv_into(self._buffer)]
         except BlockingIOError:
             return
         except OSError:
-            data = b""
+            data = self._buffer[:0]
         if not data:
             self.close()
             self._on_close()
             return
         self._input += data
         while len(self._input) >= (stop := self._find_frame_end()) and not self._is_closed:
-            messages = pickle.loads(self._input[_FRAME_HEADER.size : int(stop)])
+            with memoryview(self._input)[_FRAME_HEADER.size : int(stop)] as frame:
+                messages = pickle.loads(frame)
             del self._input[: int(stop)]
             for message in messages:
                 self._on_message(message)

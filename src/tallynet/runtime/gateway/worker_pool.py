@@ -35,6 +35,8 @@ MAX_UTILIZATION = 0.5  # of one core by the mean worker; above it, another one i
 SILENCE_TIMEOUT_SECONDS = 1.0  # then a worker gets nothing new while another one answers
 # Checks are counted instead of seconds, since a blocked or paused peer reads no reply.
 MAX_SILENT_CHECK_COUNT = 40
+MAX_FREE_JOB_COUNT = 4  # a worker that has so many gets no optional job
+MIN_PARALLEL_WORKER_COUNT = 3  # fewer would finish optional jobs no sooner than the peer does
 MAX_SHARED_OBJECT_COUNT = 8  # that a worker keeps for later jobs; see `Job.shared`
 
 
@@ -89,6 +91,10 @@ class _WorkerHandle:
         self.wait_start_time = time.monotonic()  # of the oldest message without any reply since
         self.silent_check_count = 0
         self.cpu_seconds = 0.0
+
+    @property
+    def job_count(self) -> int:
+        return len(self._callbacks)
 
     def pass_connection(self, connection: socket.socket, order: ConnectionOrder) -> bool:
         """Return False if the worker has died, or is hundreds of connections behind."""
@@ -179,17 +185,29 @@ class WorkerPool:
         return bool(worker and worker.pass_connection(connection, order))
 
     def start_job(self, job: Job, callback: Callable[[Any], None]) -> bool:
-        """Return False if no worker is ready."""
-        if (worker := self._select_worker()) is None or not worker.is_ready:
+        """Return False if no worker is ready or, for an optional job, free."""
+        worker = self._select_free_worker() if job.is_optional else self._select_worker()
+        if worker is None or not worker.is_ready:
             return False
         worker.start_job(job, callback)
         return True
 
+    def _select_free_worker(self) -> _WorkerHandle | None:
+        workers = [
+            worker
+            for worker in self._list_responsive_workers()
+            if worker.job_count < MAX_FREE_JOB_COUNT
+        ]
+        has_spare_cores = self.worker_count >= MIN_PARALLEL_WORKER_COUNT
+        return min(workers, key=lambda w: w.job_count) if workers and has_spare_cores else None
+
+    def _list_responsive_workers(self) -> list[_WorkerHandle]:
+        start_time = time.monotonic() - SILENCE_TIMEOUT_SECONDS
+        return [w for w in self._workers if w.is_ready and w.wait_start_time > start_time]
+
     def _select_worker(self) -> _WorkerHandle | None:
         """Handshakes and jobs are short and alike, so turns balance them without any feedback."""
-        start_time = time.monotonic() - SILENCE_TIMEOUT_SECONDS
-        workers = [w for w in self._workers if w.is_ready and w.wait_start_time > start_time]
-        workers = workers or self._workers
+        workers = self._list_responsive_workers() or self._workers
         return workers[next(self._turns) % len(workers)] if workers else None
 
     def _check_workers(self) -> None:

@@ -94,7 +94,11 @@ class HeightStates:
         self._fetch_codec = fetch_codec
         self._blobs = blobs
         self.connections = VoterConnections(environment, detector, history)
-        self._work = WorkQueue(environment.clock)
+        self._work = WorkQueue(
+            environment.clock,
+            environment.outbox.submit_job,
+            lambda: bool(history.epoch.registry.phones),
+        )
         self.stored_sums = StoredSums(environment, history, blobs, self._create_work_group)
         self._ledger_sums = LedgerSums(
             environment, history, self._create_work_group, self._demand_batch_rows, self.stored_sums

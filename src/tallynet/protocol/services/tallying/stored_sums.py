@@ -1,6 +1,7 @@
 """Writes tallies as blobs, and reads rows of the sums that decisions have recorded."""
 
 from dataclasses import dataclass
+from itertools import islice
 from typing import NamedTuple, Protocol
 
 from tallynet.consensus.peer_set import PeerSet
@@ -15,7 +16,13 @@ from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.services.tallying.work_queue import WorkGroup, WorkGroupFactory
 from tallynet.tally.histogram import Tally
 from tallynet.tally.paged_tally import PagedTally
-from tallynet.tally.steps import Steps, estimate_codec_nanoseconds
+from tallynet.tally.steps import (
+    PARALLEL_CALL_COUNT,
+    Call,
+    Steps,
+    estimate_codec_nanoseconds,
+    run_calls,
+)
 
 MAX_LOADING_PART_COUNT = 8  # for each read: those that are being fetched or decoded
 
@@ -55,11 +62,14 @@ def encode_parts(
 ) -> Steps[tuple[tuple[TallyPart, ...], list[bytes]]]:
     """Return the parts and their blobs. Every `writer` gets the same blobs."""
     parts, blobs = [], []
-    for page in tally.iterate_pages(manifests.MAX_PART_ENTRY_COUNT):
-        part, part_blobs = encode_part(page, writer)
-        parts.append(part)
-        blobs += part_blobs
-        yield estimate_codec_nanoseconds(len(page.classes))
+    pages = tally.iterate_pages(manifests.MAX_PART_ENTRY_COUNT)
+    while calls := [
+        Call(encode_part, (page, writer), estimate_codec_nanoseconds(len(page.classes)))
+        for page in islice(pages, PARALLEL_CALL_COUNT)
+    ]:
+        for part, part_blobs in (yield from run_calls(calls)):
+            parts.append(part)
+            blobs += part_blobs
     return tuple(parts), blobs
 
 
