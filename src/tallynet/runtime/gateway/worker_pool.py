@@ -38,6 +38,8 @@ MAX_SILENT_CHECK_COUNT = 40
 MAX_FREE_JOB_COUNT = 4  # a worker that has so many gets no optional job
 MIN_PARALLEL_WORKER_COUNT = 3  # fewer would finish optional jobs no sooner than the peer does
 MAX_SHARED_OBJECT_COUNT = 8  # that a worker keeps for later jobs; see `Job.shared`
+# By default, glibc returns a job's arrays to the kernel, and the next job takes their page faults.
+_MALLOC_VARIABLES = {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**26)}
 
 
 class PoolListener(Protocol):
@@ -55,12 +57,13 @@ def count_usable_cores() -> int:
 def start_worker_process(peer_directory: Path, *sockets: socket.socket) -> subprocess.Popen[bytes]:
     """The worker imports what this process has, also if an application has extended the path."""
     descriptors = [item.fileno() for item in sockets]
+    import_path = os.pathsep.join(map(os.path.abspath, sys.path))
     return subprocess.Popen(
         [sys.executable, "-P", "-m", __package__, peer_directory, *map(str, descriptors)],
         stdin=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
         pass_fds=descriptors,
-        env=os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))},
+        env=_MALLOC_VARIABLES | os.environ | {"PYTHONPATH": import_path},
     )
 
 
