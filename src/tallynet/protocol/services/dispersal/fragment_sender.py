@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -74,7 +75,8 @@ class FragmentSender:
         self._slice_count = epoch.layout.slice_count
         self._queue: _Queue = {}
         self._replica_queue: _Queue = {}  # an admission does not wait for it
-        self._transmissions: list[_Transmission] = []  # the recent ones
+        self._transmissions: deque[_Transmission] = deque()  # the recent ones, oldest first
+        self._sessions: set[tuple[int, int]] = set()  # it includes their holders and sessions
         self._idle_time = -math.inf  # when the uplink has sent all earlier fragments, by the hint
         self._is_step_scheduled = False
         self.is_ended = False  # by the height's decision
@@ -107,12 +109,17 @@ class FragmentSender:
 
     def _repeat_lost_messages(self) -> None:
         """A connection that the other side has dropped fails at its first use, so send again."""
-        transmissions, self._transmissions = self._transmissions, []
+        while self._transmissions and self._clock.now > self._transmissions[0].expiry:
+            self._transmissions.popleft()
+        if all(self._detector.get_session(peer) == session for peer, session in self._sessions):
+            return
+        transmissions, self._transmissions, self._sessions = self._transmissions, deque(), set()
         for item in transmissions:
             if self._clock.now > item.expiry:
                 continue
             if self._detector.get_session(item.holder) == item.session:
                 self._transmissions.append(item)
+                self._sessions.add((item.holder, item.session))
             else:
                 self._outbox.send_message(item.holder, item.message)
 
@@ -149,6 +156,7 @@ class FragmentSender:
                 expiry = now + self._detector.hedge_timeout_seconds
                 session = self._detector.get_session(holder)
                 self._transmissions.append(_Transmission(expiry, holder, session, message))
+                self._sessions.add((holder, session))
             byte_count = PACKET_OVERHEAD_BYTES + sum(len(fragment.data) for fragment in fragments)
             if probe and byte_count > INITIAL_WINDOW_BYTES and holder != self._member.index:
                 probe.add_message(holder, byte_count)

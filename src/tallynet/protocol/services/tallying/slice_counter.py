@@ -183,7 +183,9 @@ class SliceCounter:
     def _apply_closed_set(self, closed_set: Admissions) -> Steps[None]:
         yield from self._fragments.index_rows()
         self._backlog, self._backlog_cost = {}, 0
-        for vote in sorted(self._counted - closed_set.items()):
+        surplus = self._counted - closed_set.items()
+        # In the order of the rows: in any other, each vote would read a whole row.
+        for vote in filter(surplus.__contains__, self._fragments.locations) if surplus else ():
             if not self._add_to_backlog(vote):
                 break
         while self._backlog:
