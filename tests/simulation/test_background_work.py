@@ -123,9 +123,7 @@ def test_rebuild_for_a_fold_fetches_each_vote_about_once():
     simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=FIXED_RATES, links=links))
     start_peers(simulation, range(60))
     cell = simulation.chain.epoch.layout.cells[0]
-    submit_votes(simulation, range(60))
-    simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS)  # its downlinks are saturated
-    simulation.wait_for_catch_up(range(60), TIMEOUT_SECONDS)
+    run_round(simulation, range(60))
     pairs = (cell.list_slice_holders(index, NO_PEERS) for index in range(cell.slice_count))
     proposer = get_status(simulation, 0).proposer
     simulation.stop_peers(next(pair for pair in pairs if proposer not in pair))
