@@ -2,15 +2,18 @@
 
 import random
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
 from tallynet.protocol.chain.transfer_gate import BURST_SECONDS
+from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.blobs import BlobReceipt, BlobRequest, StoreBlob
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.records.blob import hash_blob
 from tallynet.protocol.services.blobs.chunks import MAX_WINDOW_BYTES
+from tallynet.protocol.services.blobs.store import BlobStore
 from tallynet.protocol.services.blobs.writer import MAX_CHUNK_COUNT
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -272,3 +275,20 @@ def test_fast_link_has_a_larger_but_limited_window(blob_bytes):
 
     simulation.network.lost_types = set()
     assert poll_service(simulation, 0, store_blobs)
+
+
+def test_keeper_lists_its_shares_once_until_one_is_lost():
+    disk, other_hash = Mock(wraps=Disk(EmptyStorage())), hash_blob(b"other")
+    store = BlobStore(disk)
+    for index in range(3):
+        assert store.list_blob_indices(1, BLOB_HASH) == set(range(index))
+        store.write_share(1, BLOB_HASH, bytes([index]), b"share")
+    store.write_share(1, other_hash, bytes([7]), b"share")
+    assert store.list_blob_indices(1, other_hash) == {7} and disk.list_names.call_count == 1
+
+    store.delete_other_blobs(1, {other_hash})
+    assert store.list_blob_indices(1, BLOB_HASH) == set()
+
+    disk.read_row.side_effect = disk.delete_row  # as the storage does with a damaged row
+    store.verify_next_row(range(1, 2))
+    assert store.list_blob_indices(1, other_hash) == set()

@@ -11,6 +11,8 @@ from tallynet.protocol.records.blob import (
     split_share,
 )
 
+MAX_CACHED_ROUND_COUNT = 4
+
 
 class BlobStore:
     def __init__(self, disk: Disk) -> None:
@@ -18,6 +20,8 @@ class BlobStore:
         self.damage_count = 0  # of the rows that this process has found to be damaged
         self._verified_round = 0
         self._unverified_keys: list[Key] = []  # of that round
+        # By round, the least recently used first, then by blob hash.
+        self._cached_indices: dict[int, dict[bytes, bytes]] = {}
 
     def list_indices(self, round_number: int) -> dict[bytes, set[int]]:
         """Return the indices of the fragments that are here, by blob hash."""
@@ -27,8 +31,13 @@ class BlobStore:
         return indices
 
     def list_blob_indices(self, round_number: int, blob_hash: bytes) -> set[int]:
-        names = self._disk.list_names(Table.BLOB, round_number)
-        return {i for name in names if name.startswith(blob_hash) for i in name[BLOB_HASH_BYTES:]}
+        """Like `list_indices`, but in constant time. `round_number` must be retained."""
+        if (indices := self._cached_indices.pop(round_number, None)) is None:
+            indices = {key: bytes(item) for key, item in self.list_indices(round_number).items()}
+        self._cached_indices[round_number] = indices
+        if len(self._cached_indices) > MAX_CACHED_ROUND_COUNT:
+            del self._cached_indices[next(iter(self._cached_indices))]
+        return set(indices.get(blob_hash, b""))
 
     def read_fragments(self, round_number: int, blob_hash: bytes) -> dict[int, bytes] | None:
         """Return no more than a rebuild needs, or None if an intact row cannot be read now."""
@@ -59,8 +68,11 @@ class BlobStore:
     def write_share(self, round_number: int, blob_hash: bytes, indices: bytes, data: bytes) -> None:
         self._disk.write_row(Key(Table.BLOB, round_number, blob_hash + indices), data)
         self._disk.request_sync()
+        if (cached := self._cached_indices.get(round_number)) is not None:
+            cached[blob_hash] = cached.get(blob_hash, b"") + indices
 
     def delete_other_blobs(self, round_number: int, kept_hashes: Collection[bytes]) -> None:
+        self._cached_indices.pop(round_number, None)
         for name in sorted(self._disk.list_names(Table.BLOB, round_number)):
             if name[:BLOB_HASH_BYTES] not in kept_hashes:
                 self._disk.delete_row(Key(Table.BLOB, round_number, name))
@@ -70,4 +82,5 @@ class BlobStore:
         row = self._disk.read_row(key)
         if row is None and key.name not in self._disk.list_names(Table.BLOB, key.number):
             self.damage_count += 1
+            self._cached_indices.pop(key.number, None)
         return row
