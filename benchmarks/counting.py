@@ -54,6 +54,9 @@ class FileReader:
     def read_row(self, key: Key) -> bytes:
         return (self.directory / key.name.hex()).read_bytes()
 
+    def read_rows(self, table: Table, number: int) -> dict[bytes, bytes]:
+        return {}  # only a restart reads the index rows
+
     def list_names(self, table: Table, number: int) -> list[bytes]:
         return [bytes.fromhex(path.name) for path in self.directory.iterdir()]
 
@@ -146,7 +149,8 @@ def count_in_steps(directory: Path, vote_count: int, timer: CallTimer) -> tuple[
             timer.run_call(fragments.save_fragments)
             disk.request_sync()
             for key, row in disk.take_batch().rows.items():
-                (reader.directory / key.name.hex()).write_bytes(row)
+                if key.table is Table.FRAGMENT:
+                    (reader.directory / key.name.hex()).write_bytes(row)
             disk.handle_write_done()
             finish_work()
     open_call_count, closed_set = len(timer.durations), dict.fromkeys(range(vote_count), VOTE_ID)
@@ -166,7 +170,7 @@ def measure_case(
         f"CPU {sum(timer.durations):.2f} s, after the close "
         f"{sum(timer.durations[open_call_count:]):.2f} s; longest call "
         f"{1e3 * max(timer.durations):.0f} ms; peak {peak_mb:.0f} MB; "
-        f"tally {8e-6 * entry_count:.0f} MB"
+        f"{entry_count:,} entries"
     )
 
 

@@ -22,6 +22,13 @@ That bounds the delay of any other message without a timer, and the link is othe
 The rebuild of votes for a decided height has the same window (`rebuild_window.py`), and asks no spare holder if a fragment is the whole vote. Before, a wiped holder asked five holders for every vote at once.
 My first version paced only a `Final`'s own height. The trace showed that the traffic came from an earlier batch of that round; with that paced too, the round of that test ended after 331 s instead of 486 s (simulated).
 
+### Fast links
+
+The window ended at 250 KB, the rate of the fastest measurable link, so a large fold moved that much for each commit of its keepers. A stated rate now raises it to 2 MB at most. At most 64 chunks are unanswered, since each share
+costs its keeper an fsync, and at most 128 votes are being rebuilt. No run has compared the two windows.
+
+I first blamed a delay of 3.75 s on a window of 31 MB, which never existed, and allowed two chunks for each keeper. That saved no time, and a writer then encoded all of its blobs in one check.
+
 ## One peer downloaded 11 to 19 MB
 
 [Real runs](after-the-stalls.md) at 1,000 peers had shown that in a few rounds, with up to 16 s of CPU time. I could not repeat those runs, so I simulated the earlier code with 400 peers and 22% dropouts (seed 2), and counted

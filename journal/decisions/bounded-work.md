@@ -59,8 +59,32 @@ Real servers on one busy machine, over loopback. 24,005 phones, the quorum, sent
 | Memory of the largest server | 125 MB before the round, 500 at 14,000 votes, 660 at 24,000 | 650 MB |
 | Iterations of the event loop above 100 ms of CPU time | 46, the longest 273 ms (second run) | 50, the longest 283 ms |
 
-Memory grows on the executors, more slowly than the votes; its cause was not profiled. Most long iterations are many short events together, such as the signatures of confirmations:
-nothing limits how many one iteration takes. The single call above 100 ms was the count of one streamed increment of about 1,000 small votes, which has been bounded since.
+Those are the figures before the next two sections. [Performance](../../docs/performance.md#other-costs) has the current ones.
+
+### What grew
+
+| in a census of the largest server | | change |
+| --- | --- | --- |
+| The counts' accumulators | 107 to 166 MB | Entries of 4 bytes instead of 8. They merge at half of the sum's size, and end with their height. |
+| Running sums | up to 57 MB | The same entries |
+| Dispersed votes | 35 MB, and 40 of garbage | A phone's fragments are dropped after 8 s. Equal fragments share one object. |
+| Memory that `malloc` had free | up to 289 MB | It followed the peaks above. |
+
+Memory still grows with the votes: a server keeps its part of the tally, which has an entry for each distinct pair of a probe and a class. For keyboards that is about votes^0.7. Keeping it on disk was rejected, since the `Final` would
+wait for those reads. The earlier merges cost CPU time: an entry is sorted about three times instead of twice.
+
+### What blocked
+
+- A full garbage collection visited 3 to 5 objects for each vote, and took up to 209 ms. Those records are now untracked, and it takes up to 67 ms.
+- Each event had its own budget of work, and one iteration can have many events. Only a check renews the budget now.
+- A checkpoint elected the labels of its height, which delayed votes by 2.7 s at a join. It does so only near the quorum.
+
+Wrong guesses: my first narrowing skipped tallies of one page, and so all running sums. The census forked the server, which lengthened the collections that it measured. The client's own pause after `unavailable` was in the first delays.
+
+### Changes during a round
+
+About 60 joins, removals, key orders, restarts and lost disks aborted nothing. The aim, no receipt later than 2 s, is met for a key order, a returning server and a join. A removal took 2.3 s.
+A lost disk took 0.9 to 2.2 s on a quiet machine, and up to 8.8 s on an overloaded one. The other holders rebuild that server's slices in their event loops, in iterations of up to 175 ms.
 
 ## A million phones
 

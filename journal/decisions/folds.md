@@ -58,3 +58,7 @@ candidate checks on the fold 60 s after the one before it.
   votes: an earlier build sent 160 KB a peer in one such simulated round.
 - A substitute SUM executor needs every batch that is not in the stored sum. With one slice, their
   holder counts each again, so only folds of the open round bound the delay that a lost server causes.
+  Those wait until the batches have half of the votes, and a change of the reachable servers moves
+  every range. With 607,000 votes and three of nine servers left out, the decision took about 70 s.
+- Under partial links, a rival proposer can finish several checkpoints without the sums that the
+  first one has stored. From the third on, each waits the whole checkpoint delay again.

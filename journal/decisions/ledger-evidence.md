@@ -23,6 +23,8 @@ With a quorum of 60% of two voters, two mutations survived, since no round could
 `keepers.pml` found one gap in the code as first written. The proposer refused to record a sum if over a quarter of its keepers had *answered a poll* as restarted. But a poll also confirms a process that has not answered it,
 and that process then reports a complete share. With four servers and disks replaced in turn, a sum was recorded with one copy, and the next replacement lost it (`BUG_UNPOLLED_RESTART_IGNORED`).
 
+`ledger.pml` also has the inventory's windows, and the rule by which a recovered vote is abandoned. Transcribing that rule found the rest of [vote-410](../bugs/vote-410-recovered-vote-abandoned-after-a-stop.md).
+
 ## Seeds with long rounds
 
 The general seeds end most rounds within one or two heights, so they rarely fold an open round or release a listed batch. `simulation/churn.py` keeps a round below its quorum through
