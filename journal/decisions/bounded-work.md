@@ -108,3 +108,4 @@ What remains for a vote is the repetition of the whole report, every 8 s.
 
 Three simulated servers with 1,000,000 imported phones, votes of a few probes and no signatures ran one whole round: 601,860 votes in random order at 60 a second, in 294 batches, and then 499,980 confirmations.
 The peers' CPU time for one vote was 821 µs for the first 50,000 and 875 µs for the last, and never above 931; for one confirmation, 392 to 468 µs. The longest event took 203 ms of CPU time, on a machine that was overloaded several times.
+Samples of such events showed two causes, which are fixed: the repair of vote ids replayed a ledger for each height, and each listing of a height's rows scanned all pending deletions. I did not repeat the whole round after that.

@@ -60,7 +60,7 @@ class VoteEraser:
             index_key = key._replace(table=Table.FRAGMENT_INDEX)
             keys += [key, index_key]
             byte_count += _estimate_row_bytes(self._disk.read_row(index_key))
-        for key in keys:  # each pending deletion would slow `list_names`
+        for key in keys:
             self._disk.delete_row(key)
         if self._keys or self._rounds:
             self._next_step_time = math.inf

@@ -32,8 +32,11 @@ def raise_wiped_height(
     return encode_value(max([decode_value(row, int), *heights]))
 
 
-def _list_deleted_names(batch: WriteBatch, table: Table, number: int) -> list[bytes]:
-    return [key.name for key in batch.deletions if key[:2] == (table, number)]
+def _list_deleted_names(
+    batch: WriteBatch, table: Table, number: int, names: Collection[bytes]
+) -> list[bytes]:
+    """It does not scan the deletions, of which an erasure has thousands."""
+    return [name for name in names if (table, number, name) in batch.deletions]
 
 
 class EmptyStorage:
@@ -76,7 +79,7 @@ class Disk:
             if number >= batch.discards.get(table, math.inf):
                 rows = {}
             rows |= {k.name: v for k, v in batch.rows.items() if k[:2] == (table, number)}
-            for name in _list_deleted_names(batch, table, number):
+            for name in _list_deleted_names(batch, table, number, rows):
                 rows.pop(name, None)
         return rows
 
@@ -87,7 +90,7 @@ class Disk:
             if number >= batch.discards.get(table, math.inf):
                 names = set()
             names.update(key.name for key in batch.rows if key[:2] == (table, number))
-            names.difference_update(_list_deleted_names(batch, table, number))
+            names.difference_update(_list_deleted_names(batch, table, number, names))
         return names
 
     def list_unsynced_numbers(self, table: Table) -> list[int]:
