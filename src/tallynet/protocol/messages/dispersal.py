@@ -115,8 +115,10 @@ class StoreFragments(AttemptMessage, tag=15):
 
 
 class ReceiptRequest(AttemptMessage, tag=39):
+    """Asks for the receipts that the holder has not sent yet, and again for those of `voters`."""
+
     voters: list[PeerIndex]
-    is_compact: bool  # whether one `Receipt` may cover several of `voters`
+    is_compact: bool  # whether one `Receipt` may cover several votes
 
 
 class Receipt(NamedTuple):

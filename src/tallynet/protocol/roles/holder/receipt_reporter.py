@@ -70,7 +70,7 @@ class ReceiptReporter:
             for index in store.locations[voter, vote_id]
         ]
         self._is_compact = request.is_compact
-        self._send_receipts(sender, keys)
+        self._send_receipts(sender, dict.fromkeys([*keys, *self._unreported]))
 
     def report_last_votes(self, leader: int) -> bool:
         """Return whether anything was reported."""

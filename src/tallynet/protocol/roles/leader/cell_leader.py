@@ -137,6 +137,7 @@ class CellLeader:
         self.is_leading = False
         self._takeover_time = -math.inf
         self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
+        self._requested_voters: set[int] | None = None  # pending at this leader's last request
         self._redirection_time = -math.inf  # the earliest for a request of missing fragments
 
     @property
@@ -294,6 +295,7 @@ class CellLeader:
                 self._detector.ping_peers(self._presence.acceptors)  # rarely only one has failed
             self._presence.share_view(PeerSet.from_indices(self._log.read_accepted_admissions()))
         if not self.is_leading:
+            self._requested_voters = None
             self._log.stop_leading()
             return
         self._lead_voting()
@@ -397,7 +399,9 @@ class CellLeader:
             (acceptors - self._unlisted) | (acceptors & self._get_admitted_voters())
         )
         if pending:
-            request = ReceiptRequest(self._epoch.height, pending, self._tracker.is_compact)
+            previous, self._requested_voters = self._requested_voters, set(pending)
+            listed = [voter for voter in pending if previous is None or voter in previous]
+            request = ReceiptRequest(self._epoch.height, listed, self._tracker.is_compact)
             for holder in self._cell.holders:
                 if holder not in self._detector.suspected:
                     self._outbox.send_message(holder, request)
