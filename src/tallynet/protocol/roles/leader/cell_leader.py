@@ -65,11 +65,6 @@ from tallynet.protocol.services.voter_leases import VoterLeases
 FULL_HOLDER_COUNT = 96
 MIN_BATCH_INTERVAL_SHARE = 1 / 4  # each batch also costs every holder an fsync
 
-# Above so many holders the interval grows in proportion, but stays well below the `ping_interval`
-# after which missing receipts count as a stall. See journal/decisions/worst-upload.md.
-SLOWED_HOLDER_COUNT = 60
-MAX_BATCH_INTERVAL_FACTOR = 5 / 3
-
 
 class CellLeader:
     def __init__(
@@ -332,7 +327,7 @@ class CellLeader:
                     self._tracker.hedge_last_votes(proposed.admissions)
             self._answer_claims()
             self._propose_entry()
-            self._start_next_batch(missing)
+            self._start_next_batch()
             self._late_voters.notify_voters(missing, self._voting_time)
 
     def _has_stale_suspicions(self) -> bool:
@@ -363,24 +358,14 @@ class CellLeader:
                 self._add_announcement(voter, vote_id)
                 self._outbox.send_message(voter, SlotFree(self._epoch.height))
 
-    def _select_batch_interval(self, missing: PeerSet) -> float:
-        """Each batch costs a frame for each holder, so a large cell has fewer while none waits."""
-        timing, detector = self._timing, self._detector
-        if self._phones.has_requests:
-            return self._phone_batch_interval_seconds
-        is_long = self._clock.now >= self._voting_time + timing.transfer_timeout_seconds
-        is_calm = self._closing.stage is ClosingStage.OPEN and not detector.has_outage
-        if not (is_long and is_calm and missing - detector.suspected):
-            return timing.batch_interval_seconds
-        factor = min(MAX_BATCH_INTERVAL_FACTOR, len(self._cell.holders) / SLOWED_HOLDER_COUNT)
-        return timing.batch_interval_seconds * max(1, factor)
-
-    def _start_next_batch(self, missing: PeerSet) -> None:
+    def _start_next_batch(self) -> None:
         """Send each holder one frame: the last batch's entry, the view, and the next request."""
+        interval = self._timing.batch_interval_seconds
         is_needed = self._has_pending_voter() or self._presence.has_view_changed
         if not is_needed or self._burst.check_extension():
             return
-        interval = self._select_batch_interval(missing)
+        if self._phones.has_requests:
+            interval = self._phone_batch_interval_seconds
         idle_seconds = self._batch_time - max(
             self._tracker.progress_time, self._tracker.request_time
         )
