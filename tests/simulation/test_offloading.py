@@ -69,16 +69,3 @@ def test_nothing_is_offloaded_in_a_burst_or_among_equal_links(is_mixed):
         run_long_voting(simulation)
     assert counts[StoreFragments]
     assert not counts[OffloadedVote]
-
-
-def test_second_helper_gets_a_vote_that_the_first_has_ignored():
-    simulation, helpers_by_voter = start_mixed_network(), {}
-
-    def drop_first_offers(_, destination, frame):
-        for message in [message for message in frame if type(message) is OffloadedVote]:
-            if helpers_by_voter.setdefault(message.voter, destination) == destination:
-                frame.remove(message)
-
-    simulation.hooks.on_send.insert(0, drop_first_offers)
-    run_long_voting(simulation)
-    assert simulation.count_marks()[Mark.VOTE_OFFLOADED] > len(helpers_by_voter) / 2

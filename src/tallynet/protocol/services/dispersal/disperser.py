@@ -52,13 +52,13 @@ from tallynet.tally.vector import Vector
 
 # A delegate waits this share of its hedge timeout, about one round trip, for its partner to start.
 TAKEOVER_TIMEOUT_SHARE = 1 / 3
+VOTE_QUOTA = 1  # the votes that a delegate disperses itself before it offloads any
 
 
 class _Takeover(NamedTuple):
     time: float
     partner: int
     dispersal: Dispersal
-    offloaded: OffloadedVote | None = None  # if another helper may get it
 
 
 @lru_cache(maxsize=2)
@@ -177,9 +177,7 @@ class Disperser:
         if share is not None:
             self._start_share(dispersal, share)
         elif vector is not None and (helper := self._select_helper(dispersal)) is not None:
-            (payload,) = self._codec.encode_slices(vector, 1)
-            message = OffloadedVote(self._epoch.height, voter, vote_id, payload)
-            self._offload_vote(dispersal, message, helper, is_last=False)
+            self._offload_vote(dispersal, vector, helper)
         else:
             self._batch.append(dispersal)
             if not (self._expected_voters and is_worth_batching(slices)):
@@ -333,29 +331,32 @@ class Disperser:
         time = self._clock.now + delay + share.is_first * lead_seconds
         self._takeovers.append(_Takeover(time, share.partner, dispersal))
 
-    def _select_helper(self, dispersal: Dispersal, excluded: int | None = None) -> int | None:
-        """Return a slower holder, if the voting will last."""
+    def _select_helper(self, dispersal: Dispersal) -> int | None:
+        """Return a slower holder, if this peer has sent its quota and the voting will last."""
         cell, timing = self._cell, self._timing
         is_long = self._clock.now >= self.burst.end_time + timing.pull_delay_seconds
         is_small = is_replicated(max(map(len, dispersal.fragments)), cell.slice_count)
-        if not (is_long and is_small) or self._is_voting_ending():
+        if (
+            len(self._dispersals) <= VOTE_QUOTA
+            or not (is_long and is_small)
+            or self._is_voting_ending()
+        ):
             return None
         absent = self._absent | self._detector.suspected
         helpers = [
             peer
             for peer in list_helpers(self._epoch.layout, cell, self._index)
-            if peer not in absent and peer != excluded
+            if peer not in absent
         ]
         return helpers[dispersal.voter % len(helpers)] if helpers else None
 
-    def _offload_vote(
-        self, dispersal: Dispersal, message: OffloadedVote, helper: int, is_last: bool
-    ) -> None:
-        """A busy helper ignores the vote, so a second one gets it before this peer takes over."""
+    def _offload_vote(self, dispersal: Dispersal, vector: Vector, helper: int) -> None:
+        (payload,) = self._codec.encode_slices(vector, 1)
+        message = OffloadedVote(self._epoch.height, dispersal.voter, dispersal.vote_id, payload)
         self._outbox.send_message(helper, message)
         dispersal.unsent_indices = set(range(len(dispersal.fragments)))
         time = self._clock.now + self._detector.hedge_timeout_seconds
-        self._takeovers.append(_Takeover(time, helper, dispersal, None if is_last else message))
+        self._takeovers.append(_Takeover(time, helper, dispersal))
 
     def _check_takeovers(self) -> None:
         takeovers, self._takeovers = self._takeovers, []
@@ -363,19 +364,11 @@ class Disperser:
             if (item.partner, item.dispersal.voter) in self._dispersed_by:
                 continue
             if item.partner in self._detector.suspected or self._clock.check_deadline(item.time):
-                self._take_over(item)
+                self._outbox.count_mark(Mark.SHARE_TAKEN_OVER)
+                self._queue_fragments(item.dispersal, sorted(item.dispersal.unsent_indices))
+                item.dispersal.unsent_indices.clear()
             else:
                 self._takeovers.append(item)
-
-    def _take_over(self, item: _Takeover) -> None:
-        dispersal = item.dispersal
-        self._outbox.count_mark(Mark.SHARE_TAKEN_OVER)
-        if item.offloaded and (helper := self._select_helper(dispersal, item.partner)) is not None:
-            self._offload_vote(dispersal, item.offloaded, helper, is_last=True)
-            self._clock.schedule_check(self._takeovers[-1].time)
-        else:
-            self._queue_fragments(dispersal, sorted(dispersal.unsent_indices))
-            dispersal.unsent_indices.clear()
 
     def _queue_fragments(self, dispersal: Dispersal, indices: Collection[int]) -> None:
         """Whoever sends the last fragment also sends the standbys their slices."""
