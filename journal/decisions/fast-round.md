@@ -24,6 +24,6 @@ All runs have 1,000 real peers and the tracer, and **each is one run**. None had
 | `keyboard` | 5.9, 5.1, 4.9, 4.5 | 5.6, 5.5, 4.5, 4.9 | CPU: 0.14 to 0.16 s for each peer, tracer included. The last peer handles its vote only after 1.6 to 3.7 s. |
 | `mass_dropout` | 16.2, 18.4, 8.8 | 15.1, 19.5, 7.6 | 4 to 5 s from the close to the proposal in rounds 1 and 2; 100 to 220 s of CPU time |
 
-`keyboard` took 3.7 to 3.9 s without the tracer on earlier code. Whether the tracer or the code explains the difference was not measured.
+`keyboard` took 3.7 to 3.9 s without the tracer on earlier code. The code explains the difference: see [stretched bursts](stretched-bursts.md). [Large proposals](large-proposals.md) and [the highest upload](worst-upload.md) continue the other rows.
 
 [Performance](../../docs/performance.md) has three untraced runs of `e6549683` beside the release and the bare server. Their one slow round, of 3.1 s, was not traced.

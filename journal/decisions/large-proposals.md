@@ -44,3 +44,18 @@ Proposals of up to 20 KB take none of these paths, and send no further message.
 
 A source without capacity first ignored a request. In `mass_dropout` with 20 real peers, its requester then waited a hedge timeout and that source's transfer delay, and had its labels after 13.9 s, against 5.7 s
 for the others. The source now answers with an empty chunk, and the next one is asked at once.
+
+## Result
+
+1,000 real peers on 32 idle cores, seed 21, one traced run each, not in turn. The later build also had the changes of [worst-upload.md](worst-upload.md), which act before the proposal.
+
+| `live_fleet_new_probes`, s from the last submit | before, rounds 2 to 5 | after, rounds 2 to 4 |
+| --- | --- | --- |
+| proposed | 0.52 to 0.69 | 0.52, 0.50, 1.16 |
+| chosen | 1.77 to 2.23 | 1.95, 2.09, 2.65 |
+| from then to the p99 at the peers | 1 to 2 | 0.33, 0.27, 0.22 |
+| p99 at the clients | 3.8, 3.1, 3.3, 4.3 | 2.3, 2.5, 2.9 |
+
+The tail is gone, and the target of 2.3 s is still missed by about 0.2 s. The proposal takes 1.4 to 1.6 s to be chosen, against 1.15 s calculated; the peers' CPU time in that window is about half of the machine's.
+The late close of round 4 was not traced. Round 1 still has a tail, of 1.2 to 1.3 s in both `live_fleet` and this workload. In the former, a tenth of the peers was late, and some got the request only 1.1 s after it left.
+That fits a lost relay of the top level and a hedge timeout that the lag of shared cores has raised to 1 s.

@@ -29,6 +29,9 @@ Each adds work to a machine that lacks CPU time. On 250 peers with six cores, on
 
 A burst now lasts while 8% of the cell's votes have arrived in the last 0.4 s, and the leader starts no batch during that extension. `live_fleet` reaches half of that rate at its peak.
 
+With that, rounds 2 to 5 of the same seed took 3.8, 4.4, 3.9 and 3.9 s, and 107 to 116 ms of CPU time a peer instead of 118 to 141. Round 1 took 6.7 s instead of 8.0.
+Those are single untraced runs on two machines of one kind, and the later build has other changes too. About half of the regression is thus removed, but not all of it.
+
 | option | verdict |
 | --- | --- |
 | Extend the window by the process's lag ([tried before](dispersal.md#a-stretched-burst-costs-more)) | After a dropout, a delegate would wait 2 s longer for a dead voter. |

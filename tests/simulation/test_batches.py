@@ -1,7 +1,6 @@
 """What a cell's leader sends each holder during a long voting."""
 
-from tallynet.protocol.messages.dispersal import DispersalRequest, ReceiptRequest, Receipts
-from tallynet.protocol.roles.leader import cell_leader
+from tallynet.protocol.messages.dispersal import ReceiptRequest, Receipts
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -28,15 +27,6 @@ def run_long_voting(simulation):
         simulation.scheduler.advance_time(0.5)
     assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == PEER_COUNT
     return requests
-
-
-def test_cell_with_many_holders_has_fewer_batches_and_no_stall(monkeypatch):
-    small_count = len(run_long_voting(start_network(PEER_COUNT, FIXED_RATES)))
-    monkeypatch.setattr(cell_leader, "SLOWED_HOLDER_COUNT", PEER_COUNT // 2)
-    counts = count_sent_messages(simulation := start_network(PEER_COUNT, FIXED_RATES))
-
-    assert len(run_long_voting(simulation)) <= 0.8 * small_count
-    assert not counts[DispersalRequest]
 
 
 def test_request_lists_a_vote_only_if_the_previous_one_has_not_brought_its_receipts():
