@@ -38,7 +38,8 @@ On 1,000 real peers, one traced run without the three and one with them, rounds 
 
 ## Choice
 
-Only the last option is kept, since it costs nothing: a holder knows which receipts it has not sent. By calculation it saves a leader about 0.9 V. **The target is missed.**
+Only the last option is kept, since it costs nothing: a holder knows which receipts it has not sent. A successor, a leader in an outage and one with waiting phones still list every vote,
+since one vote whose announcement is missing would hold back a receipt of several. By calculation it saves a leader about 0.9 V. **The target is missed.**
 
 - The longer batches gain about 3.5 V on three peers with 5 Mbit/s. They cost every voter 0.9 s, and make it likelier that a batch meets the last votes. Time ranks above bytes.
 - In a trace of 400 real peers, delegates took back 13 to 31% of their offloaded votes, since the helper was busy. I expected a second helper to fix the fast servers. But their worst cases come from late votes and from

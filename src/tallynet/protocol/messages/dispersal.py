@@ -115,10 +115,9 @@ class StoreFragments(AttemptMessage, tag=15):
 
 
 class ReceiptRequest(AttemptMessage, tag=39):
-    """Asks for the receipts that the holder has not sent yet, and again for those of `voters`."""
-
     voters: list[PeerIndex]
     is_compact: bool  # whether one `Receipt` may cover several votes
+    includes_new: bool = False  # whether it also asks for each receipt that was never sent
 
 
 class Receipt(NamedTuple):

@@ -70,7 +70,8 @@ class ReceiptReporter:
             for index in store.locations[voter, vote_id]
         ]
         self._is_compact = request.is_compact
-        self._send_receipts(sender, dict.fromkeys([*keys, *self._unreported]))
+        new_keys = self._unreported if request.includes_new else ()
+        self._send_receipts(sender, dict.fromkeys([*keys, *new_keys]))
 
     def report_last_votes(self, leader: int) -> bool:
         """Return whether anything was reported."""

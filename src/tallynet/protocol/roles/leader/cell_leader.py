@@ -384,13 +384,29 @@ class CellLeader:
             (acceptors - self._unlisted) | (acceptors & self._get_admitted_voters())
         )
         if pending:
-            previous, self._requested_voters = self._requested_voters, set(pending)
-            listed = [voter for voter in pending if previous is None or voter in previous]
-            request = ReceiptRequest(self._epoch.height, listed, self._tracker.is_compact)
+            request = self._build_receipt_request(pending)
             for holder in self._cell.holders:
                 if holder not in self._detector.suspected:
                     self._outbox.send_message(holder, request)
                     self._detector.expect_reply(holder)
+
+    def _build_receipt_request(self, pending: list[int]) -> ReceiptRequest:
+        """List only the overdue votes, unless the holders may have votes that are not announced.
+
+        A receipt of several votes counts only once this peer has all their announcements.
+        """
+        previous, self._requested_voters = self._requested_voters, set(pending)
+        height, is_compact = self._epoch.height, self._tracker.is_compact
+        is_first = self._is_first_candidate and not self._log.has_adopted_log
+        if (
+            previous is None
+            or not is_first
+            or self._detector.has_outage
+            or self._phones.has_requests
+        ):
+            return ReceiptRequest(height, pending, is_compact)
+        overdue = [voter for voter in pending if voter in previous]
+        return ReceiptRequest(height, overdue, is_compact, includes_new=True)
 
     def _is_leader_silent(self) -> bool:
         vote_count = len(self._store.fragments)

@@ -64,7 +64,7 @@ class CellReplicator:
         self._leader: Leader | None = None
         self._ballots = Ballots(environment, random, FIRST_BACKOFF_SECONDS)
         self._applied_length = 0
-        self._has_adopted_log = False
+        self.has_adopted_log = False
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
         self._sent: dict[int, tuple[int, int]] = {}  # by holder: its session, and the log length
         self._request = PendingRequest(detector)
@@ -122,7 +122,7 @@ class CellReplicator:
             previous_length, self._lengths[sender] = self._lengths.get(sender, -1), reply.length
             if reply.length > previous_length:
                 self._progress_time = self._clock.now
-            elif self._has_adopted_log and not reply.length:  # the holder's own log differs
+            elif self.has_adopted_log and not reply.length:  # the holder's own log differs
                 self._repeat_request(leader, sender)
             self._check_quorums(leader)
 
@@ -188,7 +188,7 @@ class CellReplicator:
         leader.check_quorums(self._detector.suspected)
         if leader.is_prepared and self.proposed is None:
             self._election.handle_quorum(leader.ballot)
-            self.proposed, self._has_adopted_log = CellState(leader.entries), bool(leader.entries)
+            self.proposed, self.has_adopted_log = CellState(leader.entries), bool(leader.entries)
             if leader.entries:
                 self._outbox.count_mark(Mark.CELL_LOG_ADOPTED)
                 length = len(leader.entries)
