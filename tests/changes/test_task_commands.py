@@ -8,6 +8,9 @@ import numpy as np
 import pytest
 
 from tallynet.client import ApiError, InvalidVoteError, RoundNotOpenError, WrongTaskError
+from tallynet.cluster.key_orders import append_order
+from tallynet.cluster.signer import open_signer
+from tallynet.protocol.records.settings_history import build_settings_order
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, create_clients, run_command
 
 CONTENT = Random(0).randbytes(2**20 + 70_000)
@@ -74,6 +77,22 @@ def test_network_switches_to_a_published_task(create_running_cluster, tmp_path):
     arguments = ("task", "fetch", peer_directory, tmp_path / "first", "--round=1")
     assert "has no file" in run_command(*arguments, exit_code=1)
     run_command("task", "restore", peer_directory, path)
+
+
+def test_announced_task_replaces_the_order_of_a_failed_command(create_running_cluster, tmp_path):
+    cluster, path = create_running_cluster(3), tmp_path / "task.bin"
+    client, options = create_clients(cluster)[1], ("--probes=7", "--classes=3")
+    path.write_bytes(b"words")
+    publish_task(cluster, path, *options, "--task-digest=expected")
+    changes = client.get_settings().orders[-1].changes | {"task_digest": "replaced"}
+    with open_signer(cluster.directory, client) as signer:  # as if the connection then fails
+        append_order(signer, build_settings_order(changes))
+
+    publish_task(cluster, path, *options, "--task-digest=expected")
+    peer_directory = cluster.get_peer_directory(cluster.peers[1])
+    run_command("settings", "set", cluster.directory, peer_directory, "--retained-rounds=9")
+
+    assert client.get_settings().announced_task.task_digest == "expected"
 
 
 def test_invalid_task_is_refused_with_its_cause(create_running_cluster, tmp_path):

@@ -8,6 +8,7 @@ import msgspec
 from tallynet.client import Client
 from tallynet.cluster.server_lists import read_network_keyring, sign_server_list, submit_server_list
 from tallynet.cluster.settings_orders import order_settings
+from tallynet.cluster.signer import open_signer
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.settings_history import (
@@ -15,6 +16,7 @@ from tallynet.protocol.records.settings_history import (
     OrderRefusedError,
     RecordedOrder,
     apply_changes,
+    decode_changes,
 )
 from tallynet.runtime.directory import read_genesis
 
@@ -24,7 +26,7 @@ def publish_task(
 ) -> RecordedOrder:
     """Upload the file `content`, and order the task that the fields of `task` describe.
 
-    If that task is announced already, only the upload is repeated.
+    If that task is announced already, and no later one is signed, only the upload is repeated.
     """
     values = msgspec.to_builtins(task) | {
         "has_accuracy_probes": bool(task.has_accuracy_probes),
@@ -33,7 +35,7 @@ def publish_task(
     }
     changes, network = {name: values[name] for name in TASK_SETTINGS}, client.get_settings()
     try:
-        file = apply_changes(network.settings, changes).task_file
+        apply_changes(network.settings, changes)
     except OrderRefusedError as error:
         raise OperatorError(f"the task is invalid: {error}") from error
     if (minimum := network.settings.minimum_label_votes) < task.minimum_label_votes:
@@ -46,6 +48,15 @@ def publish_task(
         # Phones check the list's minimum, which an order for a higher one has left behind.
         submit_server_list(directory, client, sign_server_list(directory, client), timeout_seconds)
     client.upload_task_file(content)
-    if network.announced_task is not None and network.announced_task.task_file == file:
-        return [order for order in network.orders if order.changes == changes][-1]
+    with open_signer(directory, client) as signer:  # it also has the orders of failed commands
+        sequences = [
+            o.sequence for o in signer.keyring.orders if "task_digest" in decode_changes(o)
+        ]
+    for order in network.orders:
+        if (
+            order.state == "pending"
+            and order.changes == changes
+            and order.sequence == sequences[-1]
+        ):
+            return order
     return order_settings(directory, client, changes, timeout_seconds)
