@@ -28,6 +28,8 @@ Codecs are large, so each goes to a worker once.
 | Signing receipts and participations | 0.03 ms each | job, from 16 in a batch; that is 7% of a saturated loop |
 | Decoding and sorting slices | 0.1 ms for each of four | job, for about 370 votes |
 
+A computation in steps can offer *calls* (`tally/steps.py`). Its work queue turns them into optional jobs, and it runs those itself that no free worker takes. So a merge never waits in a long queue.
+
 Transcoding in the frontend, before the peer has seen the request, would save a copy, but anybody without a key could then order that work.
 
 ## How many
@@ -42,6 +44,32 @@ The rule now counts 40 checks of the peer.
 
 ## What each change gains
 
+Votes per core-second of `benchmarks.voter_fleet`: CPU time of all servers and workers, for two rounds with their confirmations and idle visits, at 250 visits a second with X25519. The machine was shared,
+with load averages of 20 to 140, so these are no timings, and differences under 2 are noise. The commits ran in turn, three times each.
+
+| change | 7 servers, 3,000 phones | 9 servers, 4,000 phones |
+| --- | --- | --- |
+| before | 41.0, 40.8, 42.3 | |
+| Worker processes | 39.0, 39.5, 40.4 | |
+| Announcements and signature requests every 0.2 s; waiting requests are scanned four times a second | 42.8, 43.1, 44.8 | |
+| A confirmation is verified once, and one signature of each reply | 46.8, 45.5, 47.7 | |
+| One message of fragments for each holder and batch | 47.9, 46.2, 47.3 | |
+| [More slices](registry.md), and the leader's shorter interval for phones | | 40.4, 40.5, 43.3 |
+| Standbys get the slices of every phone's vote, instead of having some rebuilt | | 42.7, 41.6, 44.6 |
+| Counting in jobs | | 42.4, 39.9, 46.7 |
+| All of the above, and the changes below | 43.8, 45.0, 40.9 | |
+
+**So the target of 50 is missed at this rate.** The last row is below the fifth probably because of other work between them, which was not measured apart: the leader now makes four times as many batches, three slices are encoded instead of one, and keys are read from the disk.
+The cost falls with the rate and with fewer servers: five saturated servers reached 50 to 54, and four reached 54 to 60. A confirming visit takes 7 to 9 ms, and a vote with a base 13 to 15.
+
+| further change | gain |
+| --- | --- |
+| Transcoding in batches | 40.0 to 41.7, for 0.12 s more in the median visit (one pair of simultaneous runs) |
+| Intervals of 0.3 s for the gateway and 0.45 s for the leader; not adopted | 41.7 to 44.1, for another 0.28 s |
+| Merging pages in idle workers | The loop's CPU time for 34 million entries falls from 1.0 to 0.3 s, and for encoding their sum from 0.25 to 0.03 s. It needs three workers, since the copies cost as much as one more core gains. Its elapsed time on idle cores is not measured. |
+| Fixed thresholds for glibc's `malloc` in the workers | Their CPU time for that work falls from 2.4 to 1.4 s. I had dismissed this, since it saves only 3 to 9% of a transcoding. |
+| Signing in jobs; the leader's scans; subtracting in the order of the rows | 7%, about 16% and, after an overload, 50% of a loop in the profiles that showed them. None was measured again. |
+
 Wrong guesses:
 
 - I expected workers to cost nothing. They cost CPU time, since each request now wakes two processes; they only raise the limit.
@@ -54,10 +82,10 @@ Not done:
 
 | idea | why not |
 | --- | --- |
-| Fixed thresholds for glibc's `malloc` in the workers | 49 page faults less for each vote, but only 3 to 9% of the transcoding, and no less memory. |
 | Storing a phone's vote as bitmaps and plain classes | It would save most of the encoding and part of the counting, under a fifth of the total, for 31 KB a vote instead of 11 (calculated). |
 | One signature for a Merkle root of a batch's receipts | Signing is 4% of the total, and every client would need another check. |
-| Answering `GET /v1/state` in the worker | 1.5% of the total, and the worker's copy could call a final round not final. |
+| Answering `GET /v1/state` in the worker | The handler is 1.5% of the total, and its two wake-ups perhaps 6%, so it is the next step. The peer must then invalidate the workers' copies before it serves a later status, and the pacing of labels must stay in one process. |
+| Verifying a phone's signature in its transcoding job | 5% of a saturated loop. The phone's rate limit and its partial uploads need the verdict first. |
 
 ## Where the rest goes
 
