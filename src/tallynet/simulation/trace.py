@@ -65,6 +65,8 @@ class Tracer:
             cause, batch = self._writes[process.index]
             rows = dict.fromkeys(f"{key.table.name}/{key.number}" for key in batch.rows)
             self.record_event(process, " ".join([name, *rows]), cause)
+        elif name == "job":  # the text of its callback has memory addresses
+            self.record_event(process, name, process.cause)
         elif name != "activity":
             self.record_event(process, f"{name} with {arguments[0]}", process.cause)
 
