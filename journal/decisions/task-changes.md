@@ -55,3 +55,4 @@ The simulator publishes tasks of 1 to 300 probes and 2 to 32,000 classes in half
 - The removal of a server does not wait for its successors to have the files. Their status reports a missing one, and `task restore` brings it back.
 - A download has one request outstanding, so it uses about half of a link whose round trip is 0.25 s.
 - The switch of a fleet of 1,000 real peers, and the time for which a large file spreads there, were not measured.
+- The seeds draw task orders only for fleets without phones. With that condition inverted, 40 seeds passed, but only 3 switched the task, so the simulator says little about phones.
