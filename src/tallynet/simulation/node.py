@@ -361,9 +361,12 @@ class Process(PeerDriver):
             if self.is_running:
                 is_declined = job.is_optional and self._random.random() < 0.5
                 result = None if is_declined else job.compute_result()
-                handle_result = partial(self.peer.handle_job_result, callback, result)
-                # A trace prints an event's arguments, and these would show memory addresses.
-                self.add_event(f"job {job.function.__name__}", handle_result)
+                # A trace prints the first argument, and a callback would show memory addresses.
+                self.add_event(
+                    "job",
+                    lambda _, now: self.peer.handle_job_result(callback, result, now),
+                    job.function.__name__,
+                )
 
         scenario = self._scenario
         delay = self._random.uniform(scenario.min_sync_seconds, scenario.max_sync_seconds)
