@@ -122,7 +122,9 @@ class Uploader:
                 self._iterate_delegates(is_small), self._upload_time
             )
             assert delegate is not None
-            if (delegate := delegate if is_hedged else self._select_responder(delegate)) is None:
+            if not (is_hedged and is_small):
+                delegate = self._select_responder(delegate)
+            if delegate is None or delegate == self._delegate:
                 return
             self._bases.remove_base((self._index, self._delegate))
         self._delegate, self._session = delegate, self._detector.get_session(delegate)
