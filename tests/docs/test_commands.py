@@ -1,10 +1,12 @@
 """The commands of the README, the tutorial and the procedures, as printed there."""
 
 import shlex
+import subprocess
+import sys
 
 import pytest
 
-from tests.docs.support import read_code_blocks
+from tests.docs.support import REPOSITORY_ROOT, read_code_blocks
 
 
 def test_readme_starts_and_stops_a_network(run_script):
@@ -48,3 +50,8 @@ def test_procedure_prints_the_documented_output(run_script, free_ports, page, he
             output = run_script(script.replace("11100", str(free_ports[-2])))
         else:
             assert code.strip() in output
+
+
+def test_command_reference_is_current():
+    script = REPOSITORY_ROOT / "scripts/write-command-reference"
+    subprocess.run([sys.executable, script, "--check"], check=True)
