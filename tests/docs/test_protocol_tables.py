@@ -9,21 +9,29 @@ from tallynet import protocol
 from tallynet.protocol.environment.health import TRANSITIONS, HealthState
 from tallynet.protocol.environment.request import Outcome
 from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.messages.frames import MESSAGE_TYPES
 
 ROOT = Path(__file__).parents[2]
 MAX_TIMEOUT_COUNT = 28
 
 
 def read_table(first_column):
-    """Return the cells of each row of the table whose header begins with `first_column`."""
+    """Return the cells of each row of the tables whose header begins with `first_column`."""
     text = (ROOT / "docs/protocol.md").read_text(encoding="utf-8")
-    table = next(block for block in text.split("\n\n") if block.startswith(f"| {first_column} |"))
-    lines = table.replace("`", "").splitlines()[2:]
+    tables = [block for block in text.split("\n\n") if block.startswith(f"| {first_column} |")]
+    lines = [line for table in tables for line in table.replace("`", "").splitlines()[2:]]
     return [[cell.strip() for cell in line.split("|")[1:-1]] for line in lines]
 
 
 def list_timeouts():
     return [name for name in dir(Timing()) if name.endswith("_seconds")]
+
+
+def test_tables_list_each_message_type_once():
+    rows = read_table("message")
+
+    assert sorted(row[0] for row in rows) == sorted(item.__name__ for item in MESSAGE_TYPES)
+    assert [row for row in rows if len(row) != 4 or not all(row)] == []
 
 
 def test_table_lists_each_timeout_with_its_value():
