@@ -38,7 +38,7 @@ still took 132 s, and one peer sent 570 V. In a cell of over 24 holders, a voter
 | as an experiment, without repair | 61 | 16 V | 55 V |
 | as an experiment, without the polls and pings for `first_missing_round` | 44 | 21 V | 58 V |
 
-Both stay, since a round's margin and a true status need them. On an idle machine, that round of 1,000 peers then passed in 3 of 3 runs, at a [cost](../../docs/performance.md#cost-of-the-fixes-since-020).
+Both stay, since a round's margin and a true status need them. On an idle machine, that round of 1,000 peers then passed in 3 of 3 runs, at a [cost](../decisions/measurements-0.2.0.md#cost-of-the-fixes-since-020).
 The failing runs were on a busy machine, so the two cannot be compared.
 
 ## Failed attempts, and a wrong guess

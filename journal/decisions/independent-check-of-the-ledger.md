@@ -93,6 +93,8 @@ In sum: 291,323 requests, 1,219 final rounds whose tallies were all recomputed, 
 After `6189b70`, which changes the keepers of recovered votes, nine runs with over 7 servers and 110 s of faults followed (seeds 73001 to 73009).
 They had 859 rounds and 27 aborts, and no violation. Two votes of an aborted attempt were not recovered, during a cut (73007). Both directed orders passed again.
 
+The simulator ran 380 new seeds of up to 12 peers on `cd69f93`, and 200 with long rounds. None broke a promise, and two of the 380 stalled ([hang-400](../bugs/hang-400-fold-waits-behind-partial-links.md)).
+
 ### What fired, and why
 
 - The run on thin links failed the rules for erasure and for reads after losses; see below.
