@@ -25,10 +25,29 @@ Simulated figures are single runs with 140 peers of `partition_heal` or `mass_dr
 | No maintenance checkpoint begins in a burst | One began 5.5 s into round 2 of `mass_dropout`, and 316 MB of fragments were sent in place of 190 MB. | Real peers only. |
 | A quota of label pages; a large cell's views and progress at most once in an interval | A leader sent the labels 25 times. A heal caused 36,000 views. | In the directed test, 3 pages in place of 24. |
 
-RESULTS
+## Real peers
+
+One traced and profiled run of each workload, with 1,000 peers on 32 idle cores, seed 11. Both passed their checks. **That build had only the early changes**: the two limits on pings to suspects, the earlier
+finding, the pre-vote, the first rule for substitutes, and the three rows on a heal's messages. The other rows answer what this run showed, and were not timed at this size: a second series was cut off by its own time limits.
+
+| p99, s | round 1 | 2 | 3 | 4 | target |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `mass_dropout`, killed | 17.2 | 20.6 | 11.1 | | 8, 12, 5 |
+| its CPU time, all peers | 288 | 393 | 218 | | |
+| `partition_heal`; rounds 2 and 4 from the heal | 15.1 | 24.8 | 20.9 | 16.6 | 8 from a heal |
+| its worst peer, V | 23 | 50 | 26 | 83 | 15 |
+
+The targets are missed. Round 3 of `mass_dropout` has no fault, and round 1 none for its first 8.5 s: that is the CPU time of 1,000 votes of 94 KB. An earlier traced run used half the CPU time for round 3; whether the profiler,
+the host or the code explains that was not measured. Without CPU time, the simulator needs 5.4 s for that round, of which 3.2 s are the upload on 256 kbit/s. A relay sends up to 15 V of such labels without any fault.
+No pong carried an outage in `mass_dropout`, which has none. In the healed round, 97,000 did, of 327,000; the peers sent 316,000 pings.
+
+With most of the later rows, 300 real peers on a busy machine had their labels 11.8 s after the heal, and each sent 55 pings in that time, against 316.
+
+A silent quarter of the servers was not timed again on real peers.
 
 ## Wrong guesses
 
+- **Votes of up to 48 KB were still hedged to any holder.** On downlinks of 250 kbit/s every delegate was overdue, and 60 votes were dispersed 184 times. With the rule for large votes, it is 67 times.
 - **The rebuilds' sources were the suspected cause of the pings.** They sent an eighth. Counting by caller took five minutes, and should have come first.
 - **The first substitute that is not overdue** is a bad choice for a thin voter: its own upload has inflated its hedge timeout to 3 s. One voter waited 3.4 s although two substitutes had answered.
 - **The leader's hedge timeout delayed the finding of an outage** for the same reason: the pongs of thin voters wait behind their uploads. The finder now uses only the slowest answer of its prompt servers.
