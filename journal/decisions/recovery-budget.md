@@ -43,7 +43,11 @@ No pong carried an outage in `mass_dropout`, which has none. In the healed round
 
 With most of the later rows, 300 real peers on a busy machine had their labels 11.8 s after the heal, and each sent 55 pings in that time, against 316.
 
-A silent quarter of the servers was not timed again on real peers.
+On the last build, with a load of 90 to 120 on 32 cores, they had them 18.1 s after the heal of round 2, and 5.9 s after that of round 4, in which a fold no longer ran. The worst peer sent 42 V.
+In that load, 400 peers of `mass_dropout` took 11.3 s for round 1, and no pong carried an outage.
+
+A silent quarter of the servers (`leaders_lost`) took 7.9 s on 60 real peers. That is 6 servers, too few for an outage, so the leader waits for the ping timeout. It was not timed on a larger fleet.
+With 6 servers among 60 peers, `slow_last_voter` took 12.3 and 4.0 s.
 
 ## Wrong guesses
 
