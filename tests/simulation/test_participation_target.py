@@ -77,6 +77,13 @@ def test_round_stays_open_until_the_target_has_voted(reach_quorum):
     assert len(simulation.wait_for_round(1, CLOSING_SECONDS).counted) == TARGET
 
 
+def test_proposer_names_the_target_before_it_announces_it(reach_quorum):
+    simulation = reach_quorum()
+    simulation.scheduler.advance_time(1)
+    status = get_status(simulation, get_status(simulation, 0).proposer)
+    assert status.progress.reason.endswith(f"stays open for the target of {TARGET} votes")
+
+
 def test_timeout_closes_the_round_and_starts_again_in_the_next_one(reach_quorum):
     simulation = reach_quorum()
     quorum_time = simulation.scheduler.now

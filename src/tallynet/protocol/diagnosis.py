@@ -76,6 +76,9 @@ def diagnose_round(
         reason = "the round is waiting for votes"
         if not votes.vote_count:
             reason += "; no count has reached this peer"
+        elif registry.compute_quorum(settings) <= vote_count < registry.compute_target(settings):
+            target = registry.compute_target(settings)
+            reason = f"the round has its quorum, and stays open for the target of {target:,} votes"
     else:
         cause = "deciding" if report.is_sealed else cause
         progress = replace(
