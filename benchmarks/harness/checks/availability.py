@@ -50,6 +50,9 @@ DOCUMENTED_ERRORS = {
 
 def check_replies(history: History) -> Violations:
     last_round = max(history.final_times, default=0)
+    documented = dict(DOCUMENTED_ERRORS)
+    if history.workload.minimum_label_votes == 1:  # a learner asks, since the minimum can change
+        documented["exponents"] = documented["exponents"] | {(404, "no_counts")}
     outages = defaultdict(list)
     for fault in history.faults:
         if fault.kind in ("down", "starting", "paused"):
@@ -66,7 +69,7 @@ def check_replies(history: History) -> Violations:
             yield "invalid_request_accepted", exchange.describe_request()
         elif exchange.status not in (200, None):
             error = exchange.status, exchange.body.get("code")
-            if error not in DOCUMENTED_ERRORS[exchange.operation]:
+            if error not in documented[exchange.operation]:
                 yield "undocumented_reply", exchange.describe_request()
             if exchange.status == 410 and exchange.round > last_round - RETAINED_ROUND_COUNT:
                 yield "tally_expired_early", exchange.describe_request()
