@@ -90,6 +90,12 @@ def change_settings(
     report_order(
         order_settings(directory, Client.from_peer_directory(peer_directory), changes, timeout)
     )
+    if changes.keys() & {"quorum_percent", "minimum_label_votes"}:
+        click.echo(
+            "If this raises the quorum or the minimum, and the network has phones, run "
+            "`tallynet gateway publish` once the order applies.",
+            err=True,
+        )
 
 
 @settings.command("show")
