@@ -107,3 +107,38 @@ With the earlier `transport.py` timeout and `budgets.py` rule, the 22 seeds that
 
 The other ports follow renamed code or a replaced mechanism: the harness's checks, `chain.py`, `deletion_checker.py`, `test_streamed_counts`, `test_hedges`, `test_duels`, `test_failover`, `test_removals`,
 `test_membership`, `test_silent_servers`, `test_vote_margin` (was `test_repairers`), `test_authorization` and the seeded bugs. The deleted tests of the vote repair and of a phone's protocol messages went with their mechanisms.
+
+## The third review: `06c7ddb3` to `7f9a19a3`
+
+A model that had written none of the changes read every removed or changed line of the fault tests and of the simulator, and compared the syntax tree of each helper that had moved. It also read three earlier edits that expect 202 for 409.
+It did not repeat step 3 of the method, and did not review `spec/`.
+
+### Tightened
+
+| test | what was wrong | now |
+| --- | --- | --- |
+| The two tests of vote-570 in `test_intermittent` | 202 is right for a vector that the phone has sent ([vote-571](../bugs/vote-571-phone-refused-a-vector-that-it-had-sent.md)). But they no longer asserted any refusal, so a phone that never answers 409 passed. | A third vector gets 409 at once. After the decision the second gets it too, and the first stays acknowledged. |
+| `test_released_votes::test_refused_vector_is_not_recovered_from_holders_without_the_log` | It waited for `vote: admitted`, which a wiped phone now reports before it sends anything. And it had lost its fault: with a leader that requests the upload before it has the log, it passed, because its phone happened to choose a gateway that reaches the real leader. | It waits for the receipt, and runs with both kinds of gateway. Two of its four cases fail with that mistake. The hook that drops a standby's slices restores its premise, and is accepted. |
+
+### Accepted
+
+| tests or check | verdict |
+| --- | --- |
+| `test_released_votes::test_displaced_vector…` and `…test_logged_vector_is_recovered…` | They had asserted the wrong 409, and now assert that it is never given. Faults and final assertions are unchanged. |
+| `test_own_vote::test_restarted_voter_repeats…` | Weaker in time only: the 409 follows a question to the holders, so the test waits for it. |
+| Two tests of `test_lost_servers` | A wiped server follows a minority of outbound-only peers only on the operator's order, so both give it. The faults and later assertions are the same. |
+| `test_split_servers::abort_without_old_holders` | Another phone has the same cells. Run on `06c7ddb3`: with the phone whose new cell has the relay, the test fails there too, so the port hides no regression. That is the stated limit of holders that no poll reaches. |
+| The liveness core in `phases.py` | Weaker, and needed: it grows to a quorum of the registry and the settings under which an unconfirmed round is confirmed. No limit changed. It also grows after a `Final` that only refuses or defers an order, which is more than needed. |
+| `test_commands::test_learning_visit_refuses_another_task…` | The phone now makes one visit first, since its task may be a later one. It still writes no checkpoint and sends no vote. |
+| `test_frontend` | The same limits, with two workers. Its wait for released uploads needs two successes in a row. |
+| `test_lost_relays::record_chunk_senders` | It ignores the empty chunk that now refuses a request. |
+| `gateway/test_fleet_size`, deleted | `clients/test_fleet_size` compares 1,000 with 1,000,000 phones. |
+| `test_pacing`, `test_workers`, `test_witness`, `test_storage`, `test_layout`, `test_registry` | They follow renamed code. |
+| The `refusal`, fsync, readiness and divergence checks; the former expected failures of hang-222, hang-600 and api-600; `test_divergence`; `test_rounds`; `test_bounded_work`; `tests/formats/networks.py` | Stricter. |
+
+### The seeded bugs
+
+Each wrapper of `8d0e9be2`, of 30 seeded bugs and 5 mistakes of the ledger, was compared with its earlier patch and with the function that it wraps. Each seeds the same bug, and the expected checks, the seed filters and the numbers of runs are unchanged.
+Four are not literally the same. The unpolled confirmation and the deletion of unnamed sums now follow the whole function. The ignored cohort minimum and the sum that outlives an abort are seeded one call deeper, where a second caller also gets them.
+All 35 were caught on `7f9a19a3` or a later commit.
+Only the test that patches survive a rename was deleted, with the patches. A wrapper of a module's function misses a caller that has imported it by name; none of the 35 has such a caller that its patch had reached.
