@@ -131,6 +131,8 @@ It did not repeat step 3 of the method, and did not review `spec/`.
 | The liveness core in `phases.py` | Weaker, and needed: it grows to a quorum of the registry and the settings under which an unconfirmed round is confirmed. No limit changed. It also grows after a `Final` that only refuses or defers an order, which is more than needed. |
 | `test_commands::test_learning_visit_refuses_another_task…` | The phone now makes one visit first, since its task may be a later one. It still writes no checkpoint and sends no vote. |
 | `test_frontend` | The same limits, with two workers. Its wait for released uploads needs two successes in a row. |
+| The harness's `check_replies`, up to `eeb85fd2` | It accepts the documented `no_counts` only where the minimum of votes is 1, so missing exponents still fail any other run. |
+| `test_command_effects::test_submit_names_an_order…` | Its mock replaces only the time of day, now that the module also waits. The sequences and the assertion are the same. |
 | `test_lost_relays::record_chunk_senders` | It ignores the empty chunk that now refuses a request. |
 | `gateway/test_fleet_size`, deleted | `clients/test_fleet_size` compares 1,000 with 1,000,000 phones. |
 | `test_pacing`, `test_workers`, `test_witness`, `test_storage`, `test_layout`, `test_registry` | They follow renamed code. |

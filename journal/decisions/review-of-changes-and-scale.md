@@ -24,7 +24,7 @@ The new ones were found by reading, and lie in code that the simulator does not 
 | Workers, jobs, batches | A lost or late job counts no vote twice or not at all. A closed set is applied only while no job runs. A vote's job for an old format is ignored. | 150 seeds in which a tenth of the jobs were lost and 8% took up to 6 s, with a job for every slice: 1,222 lost counts and 165 lost transcodings |
 | The tunnel, `/v1/inquiry` | An intermediary can neither alter nor forge a message, and a new list voids old ones. An inquiry gets 200 only after a poll, and a denial by every source at one height. | Nothing beyond the seeds with phones |
 
-No seed failed. They had at most 30 peers. For the seeds with phones and tasks, each phone reported the announced file as ready without downloading it, and dropped a vote that was generated for another task.
+One more seed failed, also without lost jobs: a removal exceeded its time limit ([hang-630](../bugs/hang-630-removal-waits-for-many-small-blobs.md), not fixed). No other did. They had at most 30 peers. For the seeds with phones and tasks, each phone reported the announced file as ready without downloading it, and dropped a vote that was generated for another task.
 
 After the recovery, both orders were pending again, every peer and phone was back on the first task, and the network switched a second time once the file had been published again.
 

@@ -1,0 +1,8 @@
+# hang-630: a removal waits minutes for the copy of small tallies
+
+- **Found by:** simulator seed 710058 on `eeb85fd2` and the commits just before it, during the [review of changes and scale](../decisions/review-of-changes-and-scale.md). It takes about two minutes, and any change of the protocol changes its run, so it is no test.
+- **Symptom:** `liveness: the removal of [...] has not happened within 150 s`. The removal is accepted, and its reason is that the other peers first copy labels and fragments. Nothing is lost.
+- **What a trace shows:** The copy is slow, and not stuck: it went from round 2 to round 6, the last, in those 150 s. The peers sent 20,794 requests for about 650 blobs, with round trips of about 0.4 s, and most uplinks have 128 or 256 kbit/s.
+  The trace is of the same seed with lost jobs, which fails in the same way for another batch.
+- **Likely cause, not confirmed:** A tally of 2,000 probes is cut into over 100 blobs, and each keeper rebuilds each blob from several others, so round trips and headers dominate.
+- **Not fixed.** The simulator's limit is unchanged. One request for the fragments of several blobs would be the first thing to try.
