@@ -40,11 +40,12 @@ REMEDIES: Mapping[Cause, str] = {
     "waiting_for_votes": "Run a learner, or submit a vote, on each peer that has not voted.",
     "waiting_for_intermittent_peers": "Intermittent peers vote when they run. If the votes have "
     "stopped because too many are gone for good, find them with `tallynet membership list "
-    "--not-voted`, and remove them with `tallynet membership revoke --confirm-loss`.",
+    "--not-voted`, sign their removal with `tallynet membership revoke --confirm-loss`, and "
+    "submit that file.",
     "deciding": "No action is needed.",
     "waiting_for_confirmations": "Intermittent peers confirm when they run. If most are gone for "
-    "good, find them with `tallynet membership list --not-confirmed`, and remove them with "
-    "`tallynet membership revoke --confirm-loss`.",
+    "good, find them with `tallynet membership list --not-confirmed`, sign their removal with "
+    "`tallynet membership revoke --confirm-loss`, and submit that file.",
 }
 _GATEWAY_ADVICE = "Check that the phones run and reach the gateways."
 
