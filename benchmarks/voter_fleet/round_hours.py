@@ -40,7 +40,7 @@ def main() -> None:
     print(
         "visits a day, expiry: hours of voting and of confirming; of voting without confirmations"
     )
-    for visit_count, expiry in itertools.product((1, 2, 4, 8), (10, 2)):
+    for visit_count, expiry in itertools.product((1, 1.5, 2, 4, 8), (10, 3, 2)):
         schedule = Schedule(visits_per_phone_day=visit_count)
         plan = Plan(phone_count=arguments.phones, hosts=[], seed=arguments.seed, schedule=schedule)
         hours = (
