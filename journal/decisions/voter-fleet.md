@@ -60,6 +60,23 @@ Mistakes of the generator:
 For the slow receipts, I first suspected the machine's fsyncs, and then the holders' receipts. The simulator did not show them. A trace of one vote through all seven processes did.
 I did not race two connections in the clients: it would cut the wait further, but Java's `HttpsURLConnection` cannot hand over a socket.
 
+## Runs with 40,000 phones
+
+Seven servers of 2 cores, on an idle machine. [Sizing](../../docs/sizing.md) has the three final runs. The gains between these rows came from many changes at once.
+
+| build and load | peak p99 | leader killed | zone cut off | decision | votes per core-second |
+| --- | --- | --- | --- | --- | --- |
+| `0d909753` and the named withdrawal; `faults` at 500 visits a second between the peaks; P-384 | 1.1 s | 2.3 s | **17.7 s** | 1.9 s | 26 |
+| the same; two rounds at saturation, 670 visits a second; X25519 | | | | 2.4 s | 45 |
+| `fc345bf6`; `faults`; X25519; the worst of three | 1.2 s | 2.2 s | 5.7 s | 3.5 s | **41** |
+
+The target of 50 votes per core-second is missed. Over half of each of those runs is spent at low rates or in a fault, where batches are small; a run without faults was not repeated on the final build.
+At saturation, the last fifth of a round's votes cost 1.3 to 1.4 times the first, above the target of 1.2. I did not find out how much of that is the fold of the open round.
+The slowest visits of a zone cut, at 17 s, were probably in flight on a cut server, where a phone waits for its socket timeout of 15 s.
+
+The month ran on `00e4edea`, on ten shared cores and with 10,000 probes. I had planned 29 rounds, and stopped it after 19, at 33 days, so only the check of completeness failed. It had 1.2 million visits and 26,603 installs.
+The rounds grew from 26 h to 58 h, and the registry from 40,000 to 56,752, of which 40,000 were installed. Both were still growing, as the simulation predicts for an expiry after 10 rounds.
+
 ## Where the difference to 1,000 votes per core-second goes
 
 The roofline, 1 ms, is one copy of one vote in a tight loop. A counted vote really comes with two visits, since a majority must confirm, and each visit has a TLS connection and two requests.
@@ -92,8 +109,8 @@ So a schedule can set `tls_group`, and each figure names its group.
 ## Baselines
 
 **A bare server** is one process that decodes, appends and counts the same votes, with no registry, signature, replica or confirmation.
-With an fsync for each vote it took 5 ms a vote, and could not keep up with 170 visits a second under P-384. It now commits in groups, and counts only the differences from the base.
+With an fsync for each vote it took 5 ms a vote, and could not keep up with 170 visits a second under P-384. It now commits in groups, and counts only the differences from the base: 346 votes per core-second with X25519, and 173 with P-384, which saturates it at that rate.
 
 **Flower 1.42** has no sleeping clients: a message for an offline node fails, and so does the reply of a node that has deactivated itself, which lost 85 of 115 votes in an early run. The baseline's ServerApp polls for nodes that have come online, and
-its phones fall silent instead of deactivating. A visit then takes about twenty HTTP requests, those of the ServerApp included, since each part of a message is a separate object. Its rate does not depend on the registered nodes, so it has no largest size as such:
+its phones fall silent instead of deactivating. A visit then takes about twenty HTTP requests, those of the ServerApp included, since each part of a message is a separate object. Its rate was 5.4 votes a second with 1,000 registered nodes and 5.2 with 10,000, so it has no largest size as such:
 at 5 votes a second, 24,000 votes take 77 minutes, and a peak of 170 a second is beyond it. The older API with one gRPC stream for each client has 1,000 threads by default, and needs every client awake.
