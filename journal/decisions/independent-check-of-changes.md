@@ -46,7 +46,7 @@ The registry of the checker now shrinks by a decision's `expired`, and grows by 
 | --- | --- | --- |
 | The task of a failed `task publish` replaced one that was confirmed after it | By reading, then forced on real peers. No random run had that order of events. | Fixed: [ops-620](../bugs/ops-620-failed-command-replaces-a-confirmed-task.md) |
 | With phones, servers serve a tally for one round more than `--retained-rounds`, also after an order has shortened that | Seed 8107, 10 reads. All had the right rows. | Intended, since a round that may be unconfirmed displaces no tally. The manual said "as soon as it applies", and is corrected. The rule allows that one round. |
-| A running phone that is `catching_up` reports a lower `minimum_label_votes` and an earlier `averaged_probe_count` than its round has | Seeds 8107 and 8108, 65 statuses | No certificate has those two, and the lower minimum is the safe side. Now documented. The rule allows only that state, and never a higher minimum. |
+| A running phone reports a lower `minimum_label_votes` and an earlier `averaged_probe_count` than its round has | Seeds 8107 to 8113 while `catching_up`; seed 8126 five times while `ready` | No certificate has those two, and the lower minimum is the safe side. The training loop stopped on such a status, which is fixed: [api-620](../bugs/api-620-old-status-stopped-a-learner.md). The status is unchanged, and now documented. The rule allows a phone those two fields, but never a higher minimum. |
 | A worker that is stopped with SIGSTOP outlives its killed peer until it is continued or killed | Seeds 8107 and 8108 | The restarted peer served all the same. The rule exempts stopped workers. |
 | A confirmed `task publish` lost its file with the disk of its one server, and stayed pending | Seed 8113 | Within the promises: only the files of applied tasks are durable, and `settings show` has the cause. The manual now says to keep the file. |
 | While that file was missing, running phones missed rounds, and two reads timed out | Seed 8113 | Open: [hang-620](../bugs/hang-620-missing-task-file-delays-a-phone.md). It costs time only. |
