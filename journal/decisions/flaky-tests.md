@@ -32,3 +32,9 @@ device to stall for seconds: a cell waits only 2 s for an outbound-only voter th
 gap of 6 s lets an abort register the device, after which the round waits for its vote.
 
 The second race is [confirmed and removed](weakened-checks.md#8-the-join-test).
+
+## Two hosts whose peers never became ready
+
+`test_two_hosts_derive_one_network_and_pass_under_faults` failed once: all ten new peers said that their disks were restored from a backup. They were right. The test derived its keys from a fixed secret,
+the temporary path repeats, and the random block of ports, 1 of 250, equalled that of a run an hour earlier. So the genesis was the same, and the host records of that run in `/var/tmp` had higher commit counts.
+The creation time of a record showed it. The secret is now random.

@@ -2,6 +2,7 @@
 
 import importlib
 import json
+import secrets
 import subprocess
 import sys
 from pathlib import Path
@@ -45,7 +46,9 @@ def test_unknown_parameter_is_refused():
 def test_two_hosts_derive_one_network_and_pass_under_faults(tmp_path):
     first_port, *api_ports = (reserve_test_ports(5).start for _ in range(3))
     parameters = "voting_seconds=1 probe_count=500 first_dropout_round=9 kill_round=2"
-    arguments = f"large_fleet --peers 10 --rounds 2 --set {parameters} --secret test --linger 3"
+    arguments = f"large_fleet --peers 10 --rounds 2 --set {parameters} --linger 3"
+    # Peers with the keys, ports and paths of an earlier run would count as rolled back.
+    arguments += f" --secret {secrets.token_hex()}"
     arguments += f" --hosts 127.0.0.1 127.0.0.2 --first-port {first_port} --time-limit 100"
     hosts = [
         subprocess.Popen(
