@@ -38,3 +38,7 @@ The second race is [confirmed and removed](weakened-checks.md#8-the-join-test).
 `test_two_hosts_derive_one_network_and_pass_under_faults` failed once: all ten new peers said that their disks were restored from a backup. They were right. The test derived its keys from a fixed secret,
 the temporary path repeats, and the random block of ports, 1 of 250, equalled that of a run an hour earlier. So the genesis was the same, and the host records of that run in `/var/tmp` had higher commit counts.
 The creation time of a record showed it. The secret is now random.
+
+## A running phone on port 1
+
+Test phones that only visit had the placeholder API port 1. A new test kept one of them running, which works for root unless another process has that port, probably a second run of the suite. It now gets a reserved port.

@@ -137,11 +137,12 @@ def submit_abstention(client, round_number):
     client.submit_vote(round_number, vote, HANG_TIMEOUT_SECONDS, digest, ready_file)
 
 
-def test_phones_follow_the_task_while_a_third_of_them_sleep(tmp_path):
+def test_phones_follow_the_task_while_a_third_of_them_sleep(tmp_path, free_ports):
     """One phone runs a training loop, one is in Java, and the others visit. Servers abstain."""
     first, second = write_tasks(tmp_path)
     java_command = compile_library(tmp_path / "classes")
-    with create_network(tmp_path / "network", 3, 12, **describe_settings(first)) as network:
+    options = describe_settings(first) | {"phone_api_port": free_ports[0]}
+    with create_network(tmp_path / "network", 3, 12, **options) as network:
         network.start_servers(network.servers)
         client, paths = network.clients[0], [network.get_path(p.index) for p in network.phones]
         for index, path in enumerate(paths):

@@ -153,6 +153,7 @@ def create_network(
     has_gateways=True,
     minority=(),
     has_own_ports=True,
+    phone_api_port=1,  # give a free one if a phone keeps running
     **settings,
 ):
     """No server runs yet. Each takes three ports of 31, and a fourth if there is a `minority`.
@@ -165,7 +166,7 @@ def create_network(
         roster = build_loopback_roster(server_count, ports[0], ports[server_count])
         for index in minority:
             roster[index] = replace(roster[index], host=MINORITY_HOST)
-        roster += [RosterEntry(ANY_HOST, 1, 1, intermittent=True)] * phone_count
+        roster += [RosterEntry(ANY_HOST, 1, phone_api_port, intermittent=True)] * phone_count
         gateway_ports = ports[2 * server_count :]
         first_port = gateway_ports[0] if has_gateways and has_own_ports else None
         with pytest.MonkeyPatch.context() as patch:
