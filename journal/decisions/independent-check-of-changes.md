@@ -2,7 +2,9 @@
 
 Settings orders, task changes, imported phones, the expiry and the gateways' worker processes came after the [check of the ledger](independent-check-of-the-ledger.md).
 This check extends that one's harness to them, and repeats all of its runs. It was made from the documented promises, by someone who had not written the code.
-The harness records every request and answer on real processes while they fail, and checks the record afterwards. It is not part of this repository, and imports no `tallynet` code.
+The harness records every request and answer on real processes while they fail, and checks the record afterwards. It is not part of this repository, and uses `tallynet` code only to name the keepers of over 32 servers.
+
+**In 65 runs with 3,548 final rounds, no data was lost, and no tally, label, acknowledgement or certificate was wrong.** Two bugs beside the rounds were fixed, and one delay remains; see the [findings](#findings).
 
 ## Promises and their rules
 
@@ -38,7 +40,35 @@ The [earlier method](independent-check-of-the-ledger.md#method) is unchanged. In
 
 The registry of the checker now shrinks by a decision's `expired`, and grows by its `registrations` and its batch. The rule on expiry above bounds what that excuses.
 
-**Each rule can fail.** 31 new alterations of a valid record, at least one for each new rule, and the 20 earlier ones were applied to the record of seed 8107. All 51 were detected by the expected rule.
+**Each rule can fail.** 31 new alterations of a valid record, at least one for each new rule, and the 20 earlier ones were applied to the records of seeds 8107 and 8161. Each time, all 51 were detected by the expected rule.
+
+## Results
+
+Each seed ran once. There are 26 configurations: the 22 of the earlier checks, and four with changes. Those four have 8 always-on peers in one cell, 13 in cells of 3 holders,
+7 servers with 20 phones in one cell, and 9 servers with 21 phones in cells of 3. The fleets with phones get all four kinds of change; the others get settings and tasks.
+
+| | while the protocol changed | all configurations | last set |
+| --- | --- | --- | --- |
+| commits | `8fbc7bc2`, `b8247d5e`, `fc345bf6`, `d4f5d3bd` | `49d79f9e` | `a0c11734` |
+| seeds | 8101 to 8114, 8118 to 8129 | 8131 to 8156, 8160 | 8161 to 8172 |
+| runs; seconds of faults in each | 26; 120 or 240 | 27; 180, and 150 in the last | 12; 130 |
+| requests | 411,162 | 351,347 | 108,835 |
+| final rounds, each with its tally recomputed | 1,562 | 1,449 | 537 |
+| aborts; checkpoints | 74; 104 | 55; 87 | 22; 34 |
+| acknowledgements; certificates | 41,490; 44,045 | 33,074; 19,515 | 11,977; 11,612 |
+| kills of always-on peers; pauses and full disks; packet filters | 602; 187; 75 | 555; 180; 78 | 162; 60; 31 |
+| wipes; restores | 75; 13 | 90; 11 | 12; 4 |
+| settings orders applied; task switches | 203; 58 | 45; 14 | 30; 10 |
+| commands for an order that succeeded; that failed or timed out | 213; 145 | 45; 29 | 38; 17 |
+| votes for another task, none of them accepted | 3,872 | 750 | 634 |
+| imported phones; expiries, each followed by a return | 85; 33 | 20; 15 | 19; 0 |
+| times that a gateway's workers were killed; stopped | 1,424; 107 | 286; 22 | 230; 9 |
+| runs that fail a rule as it is now | 8113, 8123, 8129 | 8131 | none |
+
+Between the last two commits, only the training loop, the `settings` command and the diagnosis changed.
+
+The upgrade from `c73fe01`, with 19 final rounds and an open one, ran for one cell, many cells and intermittent peers. It passed 8,345 of 8,345 checks on each of
+`0a79e811`, `49d79f9e` and `a0c11734` (seeds 8115 to 8117, 8157 to 8159, 8173 to 8175).
 
 ## Findings
 
@@ -50,3 +80,23 @@ The registry of the checker now shrinks by a decision's `expired`, and grows by 
 | A worker that is stopped with SIGSTOP outlives its killed peer until it is continued or killed | Seeds 8107 and 8108 | The restarted peer served all the same. The rule exempts stopped workers. |
 | A confirmed `task publish` lost its file with the disk of its one server, and stayed pending | Seed 8113 | Within the promises: only the files of applied tasks are durable, and `settings show` has the cause. The manual now says to keep the file. |
 | While that file was missing, running phones missed rounds, and two reads timed out | Seed 8113 | Open: [hang-620](../bugs/hang-620-missing-task-file-delays-a-phone.md). It costs time only. |
+| With 42 servers, most tallies were unreadable without 31 servers, and in another run without 25 | Seeds 8123 and 8131. All reads without 30% were right. | The rule was wrong twice. Since `aeed9448`, over 32 servers need 40% of their *keepers*, not a quarter of the servers. The first correction left 40% of the *servers*, which were 11 of 32 keepers. The rule now leaves 40% of the keepers and no other server; seed 8160 passed that. |
+| With four of seven servers at 256 kbit/s, the last 15 of 75 rounds still had their votes 205 s after the last one. Concurrent reads of those tallies got 503 without two servers, and without five. | Seed 8129. Seed 8132, with 46 rounds, passed. | Rounds of about 5 s outran the storage of their tallies, as the manual allows for thin links. Nothing was lost: restarted without two servers, the network gave all 15 tallies right, one at a time, in 1 to 17 s. With all seven, the one that was inspected had erased them 30 s later. The rules are unchanged. |
+
+### Cases that needed analysis
+
+- 36 acknowledged votes of aborted attempts were not recovered. For each, at least two servers were down or cut off near the round's end. Only the five of seed 8147 were traced: a whole cell was paused until after the decision.
+- Three times, another vector replaced the acknowledged one of an aborted attempt. Two phones had sent a second vector after the abort (8112, 8128). One peer had lost its disk, together with two other servers (8164). None of the counted vectors had been refused with a 409.
+- Eight participation certificates had no id of a recent vote, which the protocol allows.
+- One round seemed to close before its straggler timeout (8155). Its acknowledgements show that it had waited 3.4 s of 3 s; only the record's `quorum_time` had started again.
+
+As in the earlier check, reading the code for an order of events found a bug that no random run met.
+
+## Not covered
+
+- Everything that the [earlier check](independent-check-of-the-ledger.md#not-covered) leaves out, including over 43 peers and real power loss.
+- Imports of over three phones, and so batches of 16,384; enrollment keys; task files over 1.2 MB; `task restore`; `cluster upgrade`; key rotation or `cluster recover` during a change.
+- Overload. The load never made a gateway shed requests, and no run aims at several busy workers.
+- Learners and the Java library under faults. Most phones are the harness's own; one or two in each fleet with changes are the product's running phone.
+- The rule on the switch bounds the ready voters from above. It checks neither cohorts nor that a majority of the servers has the file. The rule on expiry sees counted votes, but not late votes or confirmations.
+- A running phone's tally is not checked against the retention, since its gateway may lag.
