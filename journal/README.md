@@ -19,6 +19,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Class names, and the arrays of a learner](decisions/class-names.md)
 - [What the close of the cells waits for](decisions/closing-the-cells.md)
 - [Rosters, and 40,000 peer directories](decisions/cluster-init.md)
+- [The cluster version is a setting, and a poll tells who speaks the next one](decisions/cluster-version.md)
 - [How many fragments rebuild a vote](decisions/code-rate.md)
 - [Code structure and dependencies](decisions/code-structure.md)
 - [Continuing after the last labels are lost](decisions/codec-reset.md)
@@ -28,6 +29,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [One consensus for two levels, and the freshness proof](decisions/consensus.md) (superseded by [The size of a quorum](decisions/quorum-size.md))
 - [CPU on the critical path, and the round of ten peers](decisions/critical-path-cpu.md)
 - [Servers as an ordinary service](decisions/deployment.md)
+- [One diagnosis, and how it tells a stall from a wait](decisions/diagnosis.md)
 - [Getting a vote to its holders](decisions/dispersal.md)
 - [Enrollment keys and rotation](decisions/enrollment-keys.md)
 - [The erasure code](decisions/erasure-code.md)
@@ -36,13 +38,16 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The round at the bare server's time](decisions/fast-round.md)
 - [Tests that failed at random](decisions/flaky-tests.md)
 - [Adding the batches of a round, and storing the sum](decisions/folds.md)
+- [Learners convert their labels at a task change](decisions/following-tasks.md)
 - [Confirming a new process](decisions/freshness.md)
+- [A gateway's worker processes](decisions/gateway-workers.md)
 - [Gateways and the voter protocol](decisions/gateway.md)
 - [One black-box harness](decisions/harness.md)
 - [Standbys and hedges in place of timeouts](decisions/hedges.md)
 - [One HTTP server](decisions/http-server.md)
 - [Who is at the other end](decisions/identity.md)
 - [Counting in bounded steps, as the votes arrive](decisions/incremental-counting.md)
+- [The independent check of live changes](decisions/independent-check-of-changes.md)
 - [The independent check of the fast round](decisions/independent-check-of-the-fast-round.md)
 - [An independent check of the gateways](decisions/independent-check-of-the-gateway.md)
 - [The independent check of the ledger](decisions/independent-check-of-the-ledger.md)
@@ -51,6 +56,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [One group of keepers, and what a stored tally costs](decisions/keeper-group.md)
 - [Sending the labels down the tree](decisions/label-delivery.md)
 - [Labels before the next height](decisions/labels-first.md)
+- [Large proposals and lost relays](decisions/large-proposals.md)
 - [The last votes of a round](decisions/late-votes.md)
 - [Latency on real processes](decisions/latency-measurements.md)
 - [What a cell's leader sends and receives](decisions/leader-traffic.md)
@@ -73,28 +79,36 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Measuring uplinks](decisions/link-rates.md)
 - [Maintenance that loses nothing](decisions/maintenance.md) (superseded by [Blobs, their keepers, and the erasure of votes](decisions/blobs.md))
 - [The measurements of release 0.1.0](decisions/measurements-0.1.0.md)
+- [Measurements of 0.2.0 and its fixes](decisions/measurements-0.2.0.md)
 - [Joins and removals](decisions/membership.md)
 - [Memory that grew with each round](decisions/memory-growth.md)
 - [Model checking](decisions/model-checking.md)
 - [Name resolution and dials](decisions/name-resolution.md)
+- [A million phones on nine machines](decisions/nine-machines.md)
 - [The Noise handshake without `noiseprotocol`](decisions/noise-handshake.md)
 - [One simulator](decisions/one-simulator.md)
 - [Commands, restarts and catch-up](decisions/operation-timings.md)
 - [Operations: the live page, NAT and sleeping phones](decisions/operations.md)
+- [Settings change through key orders, and apply at a `Final`](decisions/orders.md)
 - [Finding an outage once](decisions/outages.md)
 - [A voter did not use what its own disk has of its vote](decisions/own-vote-on-disk.md)
 - [Partial links at a cell's leader](decisions/partial-links.md)
+- [Peer sets in chunks](decisions/peer-sets.md)
 - [The Java and the Python phone](decisions/phone-clients.md)
+- [Phones are under the same checks as peers](decisions/phones-under-the-simulators-checks.md)
 - [The review of the fault tests that were ported after `c73fe01`](decisions/ported-fault-tests.md)
 - [Prior work](decisions/prior-work.md)
 - [The size of a quorum](decisions/quorum-size.md)
 - [A correction of the quorum's time caused a message loop](decisions/quorum-time-message-loop.md)
+- [A budget for the recovery](decisions/recovery-budget.md)
 - [Recovery from a mass dropout and from a partition](decisions/recovery.md)
 - [A holder that left a partition moved the fragments of running holders](decisions/redirection-after-a-heal.md)
 - [`Proposer._refuted` never shrinks](decisions/refuted-suspicions.md)
+- [The registry of a million phones](decisions/registry.md)
 - [The relay tree: rates, chunks and lost relays](decisions/relay-tree.md)
 - [The proposer's fan-in](decisions/report-tree.md)
 - [A leader that is resumed from a snapshot](decisions/resumed-leader.md)
+- [The review of live changes and of the scaled gateways](decisions/review-of-changes-and-scale.md)
 - [A second reading of the protocol](decisions/review.md)
 - [An intermittent phone runs no peer](decisions/running-phones.md)
 - [CPU and memory of the runtime](decisions/runtime-cost.md)
@@ -116,15 +130,19 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Storage](decisions/storage.md)
 - [The encoding of stored tallies](decisions/stored-encoding.md)
 - [Streaming the counts, and counting while the close commits](decisions/streamed-counts.md)
+- [All votes at once, on shared cores](decisions/stretched-bursts.md)
 - [Encoding of partial tallies](decisions/tally-encoding.md)
 - [A participation target above the quorum, and the estimated quorum time](decisions/target-participation.md)
+- [Changing the task of a running network](decisions/task-changes.md)
 - [Half of the timeouts, one health record and one request](decisions/timeouts.md)
 - [Transport and process](decisions/transport.md)
 - [Servers keep the connections of phones that vanish silently](decisions/vanished-phones.md)
 - [The cost of a visit](decisions/visits.md)
+- [Measuring a fleet of sleeping phones](decisions/voter-fleet.md)
 - [How long to wait for a silent outbound-only voter](decisions/voter-leases.md)
 - [Votes are folded, not repaired](decisions/votes-are-folded.md)
 - [Checks that had been weakened](decisions/weakened-checks.md)
+- [The highest upload of a round](decisions/worst-upload.md)
 
 ## Bugs
 
@@ -160,8 +178,12 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-230: a forked child that left `run_cluster` stopped its parent's peers](bugs/api-230-forked-child-stops-the-cluster.md)
 - [api-231: one Ctrl-C did not stop the peers of `run_cluster` in a non-daemon thread](bugs/api-231-ctrl-c-with-a-non-daemon-thread.md)
 - [api-250: the read of a shared body waited for its full size](bugs/api-250-shared-body-waited-for-capacity.md)
-- [api-600: a wiped phone is ready and reports no vote](bugs/api-600-wiped-phone-reports-no-vote.md)
+- [api-600: a wiped phone was ready and reported no vote](bugs/api-600-wiped-phone-reports-no-vote.md)
 - [api-601: a phone answered `not_final` for a round that it had served](bugs/api-601-phone-passed-on-a-stale-404.md)
+- [api-602: a wiped phone answered `vote_unknown` for old rounds](bugs/api-602-wiped-phone-did-not-know-old-votes.md)
+- [api-603: a phone mixed a gateway's round with its own](bugs/api-603-phone-mixed-rounds-in-its-answers.md)
+- [api-610: a running phone answered from outdated settings](bugs/api-610-phone-used-outdated-settings.md)
+- [api-620: a running phone's old status stopped its learner after a change](bugs/api-620-old-status-stopped-a-learner.md)
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
@@ -254,9 +276,20 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-311: a phone cannot pass the last decided round if its labels are lost](bugs/hang-311-phone-cannot-skip-the-last-lost-labels.md)
 - [hang-320: the transfer monitor read a closed socket](bugs/hang-320-monitor-reads-a-closed-socket.md)
 - [hang-400: with partial links, the fold of a recovered batch never ends](bugs/hang-400-fold-waits-behind-partial-links.md)
+- [hang-420: the erasure of a large sum's votes stopped all voting](bugs/hang-420-erasure-stops-the-votes.md)
+- [hang-421: keepers listed all shares for each request](bugs/hang-421-keepers-list-all-shares.md)
 - [hang-500: a peer learned of a decision only from its next heartbeat](bugs/hang-500-decision-waits-for-a-heartbeat.md)
 - [hang-570: a phone could not read a large tally](bugs/hang-570-phone-reads-no-large-tally.md)
-- [hang-600: a phone learns nothing while the gateways are split](bugs/hang-600-phone-of-split-gateways.md)
+- [hang-600: a phone learned nothing while the gateways were split](bugs/hang-600-phone-of-split-gateways.md)
+- [hang-610: a substitute got a proposal once for each node that it served](bugs/hang-610-chunks-repeated-for-each-relay-node.md)
+- [hang-611: a proposer with a slow clock waited a second time to record a sum](bugs/hang-611-slow-clock-delays-an-omitted-sum.md)
+- [hang-612: restarts of earlier rounds delayed a server's renewal](bugs/hang-612-old-restarts-delay-a-renewal.md)
+- [hang-613: a recovery checkpoint brought back every partly connected server](bugs/hang-613-checkpoint-undoes-the-exclusions.md)
+- [hang-614: a backup preempts a small proposal on a slow link, again and again](bugs/hang-614-small-slow-proposal-is-preempted.md)
+- [hang-620: a task's file that no gateway has delays a running phone's votes](bugs/hang-620-missing-task-file-delays-a-phone.md)
+- [hang-630: a removal waits minutes for the copy of small tallies](bugs/hang-630-removal-waits-for-many-small-blobs.md)
+- [hang-701: an overload that has ended delays the close](bugs/hang-701-stale-allowance-delays-the-close.md)
+- [hang-702: with lasting partial links, a round aborts again and again](bugs/hang-702-recovered-votes-behind-partial-links.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
 - [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)
@@ -385,6 +418,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ops-191: discarding rounds hid the kept one, or a server's own join](bugs/ops-191-discarded-rounds.md) (superseded by [the codec's reset](decisions/codec-reset.md))
 - [ops-300: the documented cleanup removed every original server](bugs/ops-300-refused-batch-removes-the-servers.md)
 - [ops-301: the status showed wrong vote counts](bugs/ops-301-status-showed-wrong-counts.md)
+- [ops-610: a server list could promise a minimum that an earlier order lowers](bugs/ops-610-server-list-ignored-unrecorded-orders.md)
+- [ops-620: the task of a failed command replaced one that was published after it](bugs/ops-620-failed-command-replaces-a-confirmed-task.md)
 - [page-1: a stall was called a usual wait](bugs/page-1-stall-called-usual-wait.md)
 - [page-2: a dead cohort was hidden among more than 12](bugs/page-2-dead-cohort-hidden.md)
 - [page-3: an outage named no missing peer](bugs/page-3-outage-names-no-peer.md)
@@ -445,6 +480,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-241: discarded rounds return without their tallies](bugs/ret-241-discarded-rounds-return-without-tallies.md)
 - [ret-280: a readable tally was reported as lost](bugs/ret-280-replaced-sum-reported-as-lost.md)
 - [ret-420: a fold of the open round went on after the round's Final](bugs/ret-420-a-void-fold-goes-on.md)
+- [scale-1: a steady stream of phones kept a round with its quorum open](bugs/scale-1-stream-of-phones-keeps-a-cell-open.md)
+- [scale-20: returned servers stayed out of a long round](bugs/scale-20-returned-servers-stay-out.md)
 - [sim-50: two checks of the simulator refused correct runs](bugs/sim-50-two-false-violations.md)
 - [sim-400: a late request for a fold counted as a message without authorization](bugs/sim-400-late-fold-request-counted-as-refused.md)
 - [trust-1: one message from a modified phone forges a round](bugs/trust-1-one-phone-forges-a-round.md)
@@ -477,3 +514,4 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-410: an acknowledged vote was abandoned because its holder had stopped](bugs/vote-410-recovered-vote-abandoned-after-a-stop.md)
 - [vote-570: a wiped phone answered `already_voted` to the vector that was counted](bugs/vote-570-wiped-phone-refuses-its-counted-vector.md)
 - [vote-571: a phone refused a vector that it had sent, and the round counted it](bugs/vote-571-phone-refused-a-vector-that-it-had-sent.md)
+- [vote-701: a lost answer to a presence request leaves a running phone out](bugs/vote-701-lost-presence-answer-ends-the-lease.md)

@@ -56,3 +56,8 @@ The simulator publishes tasks of 1 to 300 probes and 2 to 32,000 classes in half
 - A download has one request outstanding, so it uses about half of a link whose round trip is 0.25 s.
 - The switch of a fleet of 1,000 real peers, and the time for which a large file spreads there, were not measured.
 - The seeds draw task orders only for fleets without phones. With that condition inverted, 40 seeds passed, but only 3 switched the task, so the simulator says little about phones.
+
+## Seeds that failed and are not traced
+
+One batch of 256 seeds with orders, on `67fab027`, had two failures of liveness, and none of safety. In seed 15376, a slow download of the task appears to delay the folds past the limit.
+In seed 15423, a round stalls after a rolled-back disk has lost a vote, while its order is still pending. Neither cause is confirmed.
