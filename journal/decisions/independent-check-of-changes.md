@@ -100,3 +100,9 @@ As in the earlier check, reading the code for an order of events found a bug tha
 - Learners and the Java library under faults. Most phones are the harness's own; one or two in each fleet with changes are the product's running phone.
 - The rule on the switch bounds the ready voters from above. It checks neither cohorts nor that a majority of the servers has the file. The rule on expiry sees counted votes, but not late votes or confirmations.
 - A running phone's tally is not checked against the retention, since its gateway may lag.
+
+## Second reading of the changed rules
+
+A model that had not written them read the changes to the rules on the registry, the retention and the losses, and did not run them. The registry still derives from the decisions alone, a 410 must still be explained by
+the round's own retention, and the loss of 60% of over 32 servers is what `guarantees.md` promises. The rule on a phone's status is weaker than before: it accepts an old `averaged_probe_count`, and a
+`minimum_label_votes` that is too low. The second errs on the side of privacy. The first is a stale field that is documented, not fixed.
