@@ -145,3 +145,31 @@ Seconds count from the last submit.
 - **A heal** (636e32e): in round 2 the cells close 8 to 12 s after it, with 130,000 pulled slices. In round 4 the proposal
   follows after 6 s, and the worst peer receives 5.7 MB of `FragmentsReply`.
 - **New probes** (not traced): p50 is 2.9 to 3.4 s and p99 4.5 to 5.8 s, so the miss is mostly in the tail.
+
+## The fast round beside the release
+
+Commit `e6549683`, the previous release `c73fe01` and the bare server ran in turn on one machine, on three new seeds. The table has the p99 of each round from round 2 on.
+No run had a violation, an abort or an overloaded link emulator.
+
+| `live_fleet` | `e6549683` | `c73fe01` | bare server |
+| --- | --- | --- | --- |
+| seed 9501 | 1.49, 3.10, 1.44, 1.31, 1.31 s | 14.3, 14.6 s | 1.83, 1.65, 1.39 s |
+| seed 9502 | 1.58, 1.37, 1.66, 1.35, 1.30 s | 11.6, 11.9 s | 1.73, 1.61, 1.69 s |
+| seed 9503 | 1.68, 1.49, 1.50, 1.44, 1.43 s | 14.4, 14.9 s | 1.70, 1.54, 1.30 s |
+| round 1, which has no labels to compress against | 4.4 to 6.5 s | 10.9 to 13.4 s | not timed |
+| mean upload; worst peer, after round 1 | 1.6 to 1.8 V; 15 to 18 V | 1.9 to 2.0 V; 21 to 26 V | 0.3 V |
+| peak PSS: mean; worst peer | 43; 71 to 79 MB | 40; 52 to 55 MB | |
+
+The time is level with the bare server's, which is the target. The upload's targets, 1.7 V on average and 10 V for the worst peer, are missed.
+
+## After live changes and the registry on disk
+
+`4b5cfec3` and `06c7ddb3` ran in turn. The p99 is from round 1 on.
+
+| seed | `4b5cfec3` | `06c7ddb3` |
+| --- | --- | --- |
+| 9711 | 4.18, 1.71, 2.48, 1.35, 1.25, 1.28 s | 4.49, 3.04, 1.89, 1.35 s |
+| 9712 | 5.37, 1.39, 2.02, 1.51, 1.24, 1.76 s | 5.62, 1.35, 1.66, 1.63 s |
+
+They are level: 1.61 against 1.65 s in rounds 2 to 4. But round 3 is slower on both seeds, CPU time rose by 3%, and one peer took 12.3 s in round 6 of seed 9712. None of that is traced.
+On seed 9713 the host was contended: the older commit's emulator was invalid, and the newer one's run was ended before it printed its figures.
