@@ -42,3 +42,8 @@ The creation time of a record showed it. The secret is now random.
 ## A running phone on port 1
 
 Test phones that only visit had the placeholder API port 1. A new test kept one of them running, which works for root unless another process has that port, probably a second run of the suite. It now gets a reserved port.
+
+## A deletion that met a new file
+
+`test_idle_peer_refills_a_deleted_state_directory` failed once in its own `rmtree`, with "Directory not empty": the running peer had created a file during the deletion, 3 s after the round, which is about when
+its fold commits. The test now deletes what remains. Its fault and its assertions are the same.

@@ -16,7 +16,9 @@ def test_idle_peer_refills_a_deleted_state_directory(prepare_network, is_status_
     start_peers(peers)
     labels, peer = run_round(peers, 1), peers[0]
     time.sleep(3)  # until the commits that follow a decision have ended
-    shutil.rmtree(peer.path / "state")
+    shutil.rmtree(state_path := peer.path / "state", ignore_errors=True)
+    if state_path.exists():  # a late commit, such as a fold's, has added a file meanwhile
+        shutil.rmtree(state_path)
     if is_status_read:
         with contextlib.suppress(ConnectionError):
             status = peer.get_status()
