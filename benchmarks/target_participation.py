@@ -18,7 +18,7 @@ from benchmarks.harness.sleeping.fleet import Fleet
 from benchmarks.harness.workload import compute_quorum
 from benchmarks.workloads.sleeping import build_sleeping_fleet
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.records.registry import compute_fraction
 from tallynet.protocol.roles.proposer.quorum_estimator import QuorumEstimator
 
 HOUR_SECONDS = 3_600
@@ -46,7 +46,7 @@ def iterate_rounds(
     """Yield the seconds from a round's start to each device's vote, its decision and its end."""
     count = len(fleet.devices)
     rounds = fleet.compute_ideal_rounds(
-        compute_quorum(count), compute_share(count, target_percent), timeout_hours * HOUR_SECONDS
+        compute_quorum(count), compute_fraction(count, target_percent), timeout_hours * HOUR_SECONDS
     )
     # The first round is skipped, since it begins with the genesis.
     for (_, start), (decision_time, end) in itertools.pairwise(rounds):

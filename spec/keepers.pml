@@ -48,11 +48,11 @@ byte servers;            /* 0 between steps */
 #define HAS_ALL_VOTES ((HOLDING_PEERS & REMAINING & ~vote_holders) == 0)
 #endif
 #ifdef BUG_FEW_HOLDERS_UNREPORTED
-#define HAS_MARGIN true
+#define HAS_REDUNDANCY true
 #else
-#define HAS_MARGIN (COUNT(HOLDING_PEERS & REMAINING) >= 2)
+#define HAS_REDUNDANCY (COUNT(HOLDING_PEERS & REMAINING) >= 2)
 #endif
-#define IS_COMPLETE (is_recorded -> (keepers & ~sum_holders) == 0 : HAS_ALL_VOTES && HAS_MARGIN)
+#define IS_COMPLETE (is_recorded -> (keepers & ~sum_holders) == 0 : HAS_ALL_VOTES && HAS_REDUNDANCY)
 #define HAS_SHARES ((REMAINING & ~current) == 0 && IS_COMPLETE)
 
 #if defined(BUG_LEAVING_SERVER_KEEPS)

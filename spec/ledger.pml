@@ -452,7 +452,7 @@ inline disperse_vote() {
 inline check_properties() {
     is_lost = NOW.sum != NONE && sums[NOW.sum].keepers == 0;
     for (index : 0 .. batch_count - 1) {
-        /* A recovered vote may have had one copy. It gets its margin before the Final. */
+        /* A recovered vote may have had one copy. It gets its redundancy before the Final. */
         find_stored_votes(batches[index].height, ALL_PEERS);
         is_lost = is_lost || (batches[index].votes & ~found) != 0 &&
             (is_final || !has_lost_disk || !batches[index].is_recovered)

@@ -331,14 +331,14 @@ def build_cell_leader_killed(peer_count: int, seed: int) -> Workload:
 
 
 def build_leaders_lost(
-    peer_count: int, seed: int, is_silent: bool = False, outbound_only_share: float = 0.6
+    peer_count: int, seed: int, is_silent: bool = False, outbound_only_fraction: float = 0.6
 ) -> Workload:
     """A quarter of the servers, with the proposer and three cell leaders, fail in a burst of votes.
 
     In round 3 the votes are in transit, and in round 5 half are acknowledged. Round 4 starts
     once they have returned, and has no fault.
     """
-    outbound_only = draw_outbound_only(peer_count, seed, outbound_only_share)
+    outbound_only = draw_outbound_only(peer_count, seed, outbound_only_fraction)
     servers = [peer for peer in shuffle_peers(peer_count, seed) if not outbound_only[peer]]
     action, count = "partition" if is_silent else "kill", len(servers) // 4
     faults = [

@@ -26,7 +26,7 @@ def build_live_fleet_control(
     seed: int,
     voting_seconds: float = 25.0,
     loss_rate: float = 0.005,
-    outbound_only_share: float = 0.6,
+    outbound_only_fraction: float = 0.6,
 ) -> Workload:
     """`keyboard` with lognormal submit times, packet loss and NAT, but no faults."""
     keyboard = calm.build_keyboard(peer_count, seed)
@@ -40,7 +40,7 @@ def build_live_fleet_control(
     return replace(
         keyboard,
         links=[replace(link, loss_rate=loss_rate) for link in keyboard.links],
-        outbound_only=draw_outbound_only(peer_count, seed, outbound_only_share),
+        outbound_only=draw_outbound_only(peer_count, seed, outbound_only_fraction),
         generate_submit_times=generate_submit_times,
     )
 
@@ -51,7 +51,7 @@ def build_live_fleet(
     round_count: int = 6,
     voting_seconds: float = 25.0,
     loss_rate: float = 0.005,
-    outbound_only_share: float = 0.6,
+    outbound_only_fraction: float = 0.6,
 ) -> Workload:
     """`live_fleet_control`, while 8% of the peers restart or lose their signal in each round.
 
@@ -59,7 +59,7 @@ def build_live_fleet(
     between 1.5 s before and 2 s after the last submit. None of that would delay a central server.
     """
     end = voting_seconds
-    workload = build_live_fleet_control(peer_count, seed, end, loss_rate, outbound_only_share)
+    workload = build_live_fleet_control(peer_count, seed, end, loss_rate, outbound_only_fraction)
     generator = np.random.default_rng([seed, 2])
     faults: list[Fault] = []
     previous_peers = np.array([], int)  # their faults may still be in effect
@@ -98,7 +98,7 @@ def build_large_fleet(
     seed: int,
     round_count: int = 6,
     voting_seconds: float = 15.0,
-    outbound_only_share: float = 0.0,
+    outbound_only_fraction: float = 0.0,
     first_dropout_round: int = 4,
     last_dropout_round: int = 5,
     pause_share: float = 0.005,
@@ -134,7 +134,7 @@ def build_large_fleet(
         generate_submit_times=generate_submit_times,
         faults=faults,
         cohorts=[f"c{peer % 7}" for peer in range(peer_count)],
-        outbound_only=draw_outbound_only(peer_count, seed, outbound_only_share),
+        outbound_only=draw_outbound_only(peer_count, seed, outbound_only_fraction),
         probe_count=probe_count,
         inclusive_rounds=calm.ALL_ROUNDS,
     )

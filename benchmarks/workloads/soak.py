@@ -43,7 +43,7 @@ def build_soak(
     has_partitions: bool = True,
     learner_share: float = 0.1,
     change_share: float = 0.1,
-    outbound_only_share: float = 0.1,
+    outbound_only_fraction: float = 0.1,
     voting_seconds: float = 0.5,
     probe_count: int = 50_000,
     recovery_seconds: float = 30.0,
@@ -91,7 +91,7 @@ def build_soak(
             action, group = random.choice(disk_actions), random.sample(permanent, 1)
             faults.append(Fault(number, action, group, "half_acknowledged", 0, 1))
 
-    outbound_only = draw_outbound_only(peer_count, seed, outbound_only_share)
+    outbound_only = draw_outbound_only(peer_count, seed, outbound_only_fraction)
     intermittent = frozenset(random.sample(peers, int(intermittent_share * peer_count)))
     faults += [
         replace(fault, action="one_way_partition", round_number=random.randint(1, round_count - 1))

@@ -20,7 +20,7 @@ def build_vanishing_voters(
     seed: int,
     round_count: int = 6,
     voting_seconds: float = 25.0,
-    outbound_only_share: float = 0.9,
+    outbound_only_fraction: float = 0.9,
     vanishing_share: float = 0.04,
     last_submit_share: float = 0.8,
 ) -> Workload:
@@ -30,7 +30,7 @@ def build_vanishing_voters(
     drawn from those that submit within `last_submit_share` of the window.
     """
     workload = live.build_live_fleet_control(
-        peer_count, seed, voting_seconds, outbound_only_share=outbound_only_share
+        peer_count, seed, voting_seconds, outbound_only_fraction=outbound_only_fraction
     )
     generator = np.random.default_rng([seed, 3])
     faults, previous_peers = [], np.array([], int)
@@ -53,7 +53,7 @@ def build_slow_last_voter(
     seed: int,
     round_count: int = 6,
     voting_seconds: float = 25.0,
-    outbound_only_share: float = 0.9,
+    outbound_only_fraction: float = 0.9,
     slow_share: float = 0.02,
     silent_share: float = 0.0,
 ) -> Workload:
@@ -64,7 +64,7 @@ def build_slow_last_voter(
     fall silent while the slow votes are in transit.
     """
     control = live.build_live_fleet_control(
-        peer_count, seed, voting_seconds, outbound_only_share=outbound_only_share
+        peer_count, seed, voting_seconds, outbound_only_fraction=outbound_only_fraction
     )
     candidates = [peer for peer in shuffle_peers(peer_count, seed) if control.outbound_only[peer]]
     slow_peers = candidates[: max(2, round(slow_share * peer_count))]

@@ -9,7 +9,7 @@ from tallynet.consensus.quorum import (
     AcceptorStatus,
     QuorumRule,
     Responders,
-    compute_share,
+    compute_fraction,
     count_decision_quorum,
     count_required_confirmations,
     count_required_members,
@@ -57,13 +57,13 @@ def test_two_quorums_share_a_member_that_remembers_despite_an_undetected_rollbac
 
 def test_decision_quorum_is_60_percent_except_for_five_acceptors():
     sizes = range(1, 2_000)
-    assert [n for n in sizes if count_decision_quorum(n, 60) != compute_share(n, 60)] == [5]
+    assert [n for n in sizes if count_decision_quorum(n, 60) != compute_fraction(n, 60)] == [5]
     assert count_decision_quorum(5, 60) == 4
 
 
 def test_two_confirming_majorities_share_a_phone_while_acceptors_are_under_a_fifth():
     for peer_count in range(1, 200):
-        vote_quorum = compute_share(peer_count, 60)
+        vote_quorum = compute_fraction(peer_count, 60)
         for acceptor_count in range(1, peer_count + 1):
             count = count_required_confirmations(peer_count, acceptor_count, vote_quorum)
             assert peer_count / 2 < count <= vote_quorum

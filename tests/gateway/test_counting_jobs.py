@@ -11,8 +11,8 @@ from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.manifest import encode_part
 from tallynet.protocol.services.tallying import slice_counter
-from tallynet.simulation.margins import wait_for_shares
 from tallynet.simulation.node import Process
+from tallynet.simulation.redundancy import wait_for_shares
 from tallynet.tally import steps
 from tallynet.tally.accumulator import sum_page
 from tallynet.tally.vector import compute_vector_digest

@@ -36,7 +36,7 @@ from tests.operations.large_snapshot import NOW, build_large_snapshot
 
 COHORTS = ["<img src=x onerror=alert(1)>", "日本語 & {{ 7 * 7 }}"]
 FIRST_LABELS = compute_expected_labels(1, [0, 1])
-LABELED_SHARE = np.mean(FIRST_LABELS >= 0)
+LABELED_FRACTION = np.mean(FIRST_LABELS >= 0)
 
 
 def send_request(url, path=None, method="GET"):
@@ -103,7 +103,7 @@ def test_port_in_use_is_named(cluster, url):
 def test_browser_shows_a_stall_and_keeps_updating_selected_text(cluster, url, page):
     page.goto(url)
     expect(page.locator("#cohorts bdi")).to_have_text(COHORTS)
-    expect(page.locator("#round-1 td").nth(3)).to_have_text(f"{LABELED_SHARE:.1%}")
+    expect(page.locator("#round-1 td").nth(3)).to_have_text(f"{LABELED_FRACTION:.1%}")
     expect(page.locator("#reachable")).to_contain_text("2 reachable peers")
     digest = page.locator("#round-1 code")
     digest.select_text()
@@ -113,8 +113,8 @@ def test_browser_shows_a_stall_and_keeps_updating_selected_text(cluster, url, pa
     expected_text = f"{COHORTS[0]} 0 of 1 voted 1 with no acknowledged vote: 0"
     expect(page.locator("#missing")).to_contain_text(expected_text)
     submit_votes(create_clients(cluster.select_peers([0])), 2)
-    changed_share = np.mean(compute_expected_labels(2, [0, 1]) != FIRST_LABELS)
-    expect(page.locator("#round-2")).to_contain_text(f"{changed_share:.1%}")
+    changed_fraction = np.mean(compute_expected_labels(2, [0, 1]) != FIRST_LABELS)
+    expect(page.locator("#round-2")).to_contain_text(f"{changed_fraction:.1%}")
     assert page.evaluate("getSelection().toString()") == digest.inner_text()
     expect(page.locator("#missing")).to_have_count(0)
     expect(page.locator("[role=alert]:visible")).to_have_count(0)

@@ -38,7 +38,7 @@ def open_peer(path):
     directory = load_peer_directory(path)
     owner = Owner(directory.genesis_digest, directory.config.member.index)
     with contextlib.closing(open_storage(directory.state_path, owner)) as storage:
-        storage.attach_witness(directory.private_key)
+        storage.attach_rollback_markers(directory.private_key)
         yield storage
 
 

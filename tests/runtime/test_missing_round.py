@@ -104,14 +104,18 @@ def test_lost_rounds_are_reported_and_are_not_missing(prepare_network):
     def has_oldest_share():
         reader.update_snapshot()
         return any(
-            item.record.round == 1 and item.labeled_share is not None
+            item.record.round == 1 and item.labeled_fraction is not None
             for item in reader.last_snapshot.final_rounds
         )
 
     wait_until(has_oldest_share)
     final_rounds = reader.last_snapshot.final_rounds
-    assert [item.record.round for item in final_rounds if item.labeled_share is None] == [15]
-    assert [item.record.round for item in final_rounds if item.changed_share is None] == [16, 15, 1]
+    assert [item.record.round for item in final_rounds if item.labeled_fraction is None] == [15]
+    assert [item.record.round for item in final_rounds if item.changed_fraction is None] == [
+        16,
+        15,
+        1,
+    ]
 
 
 def test_dashboard_reads_rounds_again_that_are_of_another_chain(prepare_network, monkeypatch):

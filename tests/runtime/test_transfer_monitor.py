@@ -70,7 +70,7 @@ async def test_stopped_transfer_is_reported_only_beside_a_slow_one():
 async def test_peer_with_many_links_reports_an_overload_by_small_frames(monkeypatch):
     monkeypatch.setattr(transport, "MAX_UNMONITORED_LINK_COUNT", 0)
     monkeypatch.setattr(transfer_monitor, "MIN_LATE_CONNECTION_COUNT", 1)
-    monkeypatch.setattr(transfer_monitor, "MAX_TIMELY_SHARE", 10)
+    monkeypatch.setattr(transfer_monitor, "MAX_TIMELY_FRACTION", 10)
     sender = await start_endpoint(network := create_network(2), 0)
     await start_slow_receiver(network, sender, 1)
 

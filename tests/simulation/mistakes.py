@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tallynet.consensus.messages import Prepare
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import AcceptorStatus, compute_share
+from tallynet.consensus.quorum import AcceptorStatus, compute_fraction
 from tallynet.protocol.interface import VoteResult, VoteState
 from tallynet.protocol.placement.task_graph import TaskKind
 from tallynet.protocol.records.cell_log import is_id_of_vote
@@ -89,7 +89,7 @@ def lower_quorum(original, registry, settings):
 
 
 def count_only_acceptors(_, registry, settings):
-    return compute_share(len(registry.acceptors), settings.quorum_percent)
+    return compute_fraction(len(registry.acceptors), settings.quorum_percent)
 
 
 def keep_one_acceptor(original, settings, acceptors):

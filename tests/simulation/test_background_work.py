@@ -16,7 +16,7 @@ from tallynet.protocol.placement import task_graph
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.services.tallying.rebuild_window import MAX_PENDING_VOTE_COUNT, RebuildWindow
 from tallynet.simulation.link import LinkClass
-from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 from tests.simulation.support import (
@@ -208,7 +208,7 @@ def test_returning_keeper_downloads_only_its_share():
 
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     assert counts.total() == counts[keeper] == share_bytes == count_stored_bytes(simulation, keeper)
-    check_margins(simulation)
+    check_redundancy(simulation)
 
 
 def test_fold_that_misses_no_keeper_leaves_nothing_to_fetch():

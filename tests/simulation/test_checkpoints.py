@@ -10,7 +10,7 @@ from tallynet.protocol.messages.dispersal import StoreFragments, Upload
 from tallynet.protocol.messages.gateway import PhoneAdmissions
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.records.decision import Checkpoint
-from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     PROMPT_CHANGES,
@@ -81,7 +81,7 @@ def test_change_aborts_nothing_and_moves_no_vote(change, holders_per_cell):
     assert (final_round.decision.attempt, list_abort_reasons(simulation)) == (1, [])
     read_tally(simulation, 0, 1)
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)
 
 
 def test_removed_voter_stays_counted_but_not_for_the_quorum():

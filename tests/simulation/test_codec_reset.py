@@ -7,7 +7,7 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import Decided, HistoryPage
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.records.decision import AbortCause
-from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.redundancy import wait_for_shares
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,

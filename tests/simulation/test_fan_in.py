@@ -7,7 +7,7 @@ import pytest
 from tallynet.protocol.messages.dispersal import StoreFragments, Upload
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.roles.voter.uploader import Uploader
-from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tests.simulation.mixed_fleets import cut_links, start_mixed_fleet
 from tests.simulation.support import (
     FIXED_RATES,
@@ -53,10 +53,10 @@ def test_no_server_polls_others_for_a_round_from_an_outage(unrecorded_sums):
     )
     simulation.scheduler.advance_time(10)
     assert max(map(len, recipients.values())) <= 12
-    check_margins(simulation)
+    check_redundancy(simulation)
     unrecorded_sums()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)
 
 
 def test_voter_falls_back_although_the_requests_of_its_leader_are_rare(monkeypatch):

@@ -8,8 +8,8 @@ import pytest
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
+    DispersalSplit,
     LateVoteNotice,
-    Share,
     StoreFragments,
     Upload,
     UploadBase,
@@ -176,7 +176,9 @@ def test_base_that_was_sent_ahead_expires():
 
 def test_partner_that_is_no_holder_is_refused():
     simulation = start_second_round()
-    upload = Upload(simulation.chain.epoch.height, bytes(20), [b""], share=Share(VOTER, True, 0))
+    upload = Upload(
+        simulation.chain.epoch.height, bytes(20), [b""], split=DispersalSplit(VOTER, True, 0)
+    )
     with pytest.raises(RemoteProtocolError, match="does not fit cell 0"):
         deliver_message(simulation, VOTER, 1, upload)
 

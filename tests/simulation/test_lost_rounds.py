@@ -4,7 +4,7 @@ import pytest
 
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import LabelsReply
-from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.redundancy import wait_for_shares
 from tests.simulation.lost_rounds import list_lost_rounds, poll_tally
 from tests.simulation.maintenance import (
     replace_disk,

@@ -9,7 +9,7 @@ from tallynet.protocol.messages.cell_log import CellRequest
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.budgets import count_interruptions
-from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.transport import LIMITS
 from tests.simulation.maintenance import (
@@ -128,7 +128,7 @@ def test_status_names_a_round_of_a_new_disk_until_a_sum_replaces_its_votes(unrec
     unrecorded_sums()
     wait_for_repair(simulation, 0)
     assert not simulation.chain.get_ledger(1).batches
-    check_margins(simulation)
+    check_redundancy(simulation)
 
 
 @pytest.mark.parametrize("wiped_count", [4, 5])  # with 5, the closed set is lost too
@@ -370,4 +370,4 @@ def test_round_awaits_its_fold_only_if_many_holders_were_away(
     if is_missing:
         unrecorded_sums()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)

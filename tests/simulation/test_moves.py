@@ -3,7 +3,7 @@
 import pytest
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
-from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.redundancy import wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.boot_records import start_with_boot_records
 from tests.simulation.maintenance import replace_disk

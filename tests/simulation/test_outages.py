@@ -4,8 +4,8 @@ import pytest
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.simulation.budgets import count_interruptions
-from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.network import Cut
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.maintenance import remove_peers, start_servers_and_phones
 from tests.simulation.outages import ABSENT_SERVERS, PHONES, SERVERS, VOTER, lose_disks
@@ -38,13 +38,15 @@ def start_outage(simulation, servers, is_cut=False):
 
 @pytest.mark.parametrize("is_cut", [False, True])
 @pytest.mark.parametrize(("server_count", "absent_count"), [(2, 1), (3, 2), (5, 3)])
-def test_tally_from_an_outage_regains_its_margin_without_a_vote(server_count, absent_count, is_cut):
+def test_tally_from_an_outage_regains_its_redundancy_without_a_vote(
+    server_count, absent_count, is_cut
+):
     simulation = start_servers_and_phones(server_count, 12 - server_count)
     end_outage = start_outage(simulation, range(absent_count), is_cut)
     run_round(simulation, range(absent_count, 12))
     end_outage()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)
 
     lose_disks(simulation, range(absent_count, server_count))
     read_tally(simulation, 0, 1)
@@ -63,7 +65,7 @@ def test_vote_from_an_outage_survives_the_disk_of_its_only_holder(is_cut):
     assert VOTER in run_round(simulation, range(VOTER)).counted
 
 
-def test_only_server_that_remains_reports_the_missing_margin():
+def test_only_server_that_remains_reports_the_missing_redundancy():
     simulation = start_servers_and_phones(len(SERVERS), len(PHONES))
     simulation.stop_peers(ABSENT_SERVERS)
     run_round(simulation, [0, *PHONES])
@@ -71,7 +73,7 @@ def test_only_server_that_remains_reports_the_missing_margin():
     assert get_status(simulation, 0).first_missing_round == 1
 
 
-def test_returned_server_causes_no_abort_if_the_others_have_the_margin():
+def test_returned_server_causes_no_abort_if_the_others_have_the_redundancy():
     simulation = start_servers_and_phones(10, 0)
     simulation.stop_peers(range(3))
     run_round(simulation, range(3, 10))

@@ -3,7 +3,7 @@
 from tallynet.protocol.interface import Table, VoteState
 from tallynet.protocol.messages.dispersal import Admission
 from tallynet.protocol.messages.tallying import RestoreRequest
-from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.redundancy import wait_for_shares
 from tests.simulation.repeated_votes import FIRST, SECOND, start_with_voter
 from tests.simulation.support import (
     TIMEOUT_SECONDS,

@@ -4,7 +4,7 @@ import pytest
 
 from tallynet.protocol.messages.dispersal import Receipts, StoreFragments
 from tallynet.protocol.records.cell_log import CellState
-from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.redundancy import wait_for_shares
 from tests.simulation.maintenance import start_servers_and_phones
 from tests.simulation.missing_rounds import check_round_stays_missing, is_round_missing
 from tests.simulation.outages import PHONES, SERVERS, VOTER, lose_disks
@@ -70,7 +70,7 @@ def test_round_stays_missing_after_the_leader_has_stopped():
     check_round_stays_missing(simulation, [witness], 60)
 
 
-def test_stopped_holder_that_the_margin_does_not_need_leaves_no_round_missing():
+def test_stopped_holder_that_the_redundancy_does_not_need_leaves_no_round_missing():
     simulation = start_servers_and_phones(5, 0)
     simulation.stop_peers([4])
     admit_votes(simulation, [0])

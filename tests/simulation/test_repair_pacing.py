@@ -2,8 +2,8 @@
 
 from tallynet.protocol.genesis import Settings
 from tallynet.simulation.link import LinkClass
-from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.phases import REPAIR_TIMEOUT_SECONDS
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 from tests.simulation.support import FIXED_RATES, PROBE_COUNT, run_round, start_peers
@@ -21,4 +21,4 @@ def test_long_round_trips_leave_a_repair_within_the_liveness_limit():
     start_peers(simulation, [3])
 
     wait_for_shares(simulation, REPAIR_TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)

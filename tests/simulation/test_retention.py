@@ -10,7 +10,7 @@ from tallynet.protocol.interface import Table, VoteState
 from tallynet.protocol.messages.history import LabelsRequest
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.tallying.height_states import MAX_FINISHED_HEIGHT_COUNT
-from tallynet.simulation.margins import check_margins
+from tallynet.simulation.redundancy import check_redundancy
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tallynet.tally.vector import parse_vector
@@ -153,7 +153,7 @@ def test_counted_vote_is_acknowledged_again_after_the_retention():
     assert result.state is VoteState.ACKNOWLEDGED
 
 
-def test_round_that_holders_have_missed_has_its_margin_within_minutes(unrecorded_sums):
+def test_round_that_holders_have_missed_has_its_redundancy_within_minutes(unrecorded_sums):
     simulation = start_network(20, FIXED_RATES)
     for _ in range(5):
         run_round(simulation, range(20))
@@ -164,7 +164,7 @@ def test_round_that_holders_have_missed_has_its_margin_within_minutes(unrecorded
     simulation.scheduler.advance_time(150)
 
     assert all(simulation.nodes[peer].storage.read_rows(Table.BLOB, 6) for peer in range(6))
-    check_margins(simulation)
+    check_redundancy(simulation)
 
 
 def test_reading_many_tallies_keeps_few_in_memory():

@@ -3,8 +3,8 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.network import Cut
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.maintenance import start_servers_and_phones
 from tests.simulation.missing_rounds import check_round_stays_missing, is_round_missing
@@ -84,7 +84,7 @@ def test_open_round_is_missing_until_the_only_other_holder_is_removed(server):
     wait_for_shares(simulation, TIMEOUT_SECONDS)
 
 
-def test_null_status_means_the_full_margin_without_the_disks_of_stopped_servers():
+def test_null_status_means_the_full_redundancy_without_the_disks_of_stopped_servers():
     simulation = start_network(10, FIXED_RATES)
     run_round(simulation, range(10))
     wait_for_shares(simulation, TIMEOUT_SECONDS)
@@ -92,16 +92,16 @@ def test_null_status_means_the_full_margin_without_the_disks_of_stopped_servers(
         simulation.wipe_peer(holder)
     simulation.scheduler.advance_time(DETECTION_SECONDS)
     if not is_round_missing(simulation, list_running_peers(simulation)):
-        check_margins(simulation)
+        check_redundancy(simulation)
 
 
 def wipe_until_round_is_missing(simulation):
-    """Return the wiped servers, which stay down. Each null status must mean the margin."""
+    """Return the wiped servers, which stay down. Each null status must mean full redundancy."""
     wiped = []
     for holder in simulation.chain.epoch.layout.cells[0].holders:
         if is_round_missing(simulation, list_running_peers(simulation)):
             break
-        check_margins(simulation)
+        check_redundancy(simulation)
         simulation.wipe_peer(holder)
         wiped.append(holder)
         simulation.scheduler.advance_time(DETECTION_SECONDS)
@@ -110,7 +110,7 @@ def wipe_until_round_is_missing(simulation):
 
 @pytest.mark.parametrize("remedy", ["start", "removal", "round"])
 @pytest.mark.parametrize(("server_count", "phone_count"), [(10, 0), (13, 0), (10, 6)])
-def test_round_is_missing_until_the_running_servers_have_the_margin(
+def test_round_is_missing_until_the_running_servers_have_the_redundancy(
     server_count, phone_count, remedy, monkeypatch, unrecorded_sums
 ):
     simulation = start_servers_and_phones(server_count, phone_count)
@@ -131,7 +131,7 @@ def test_round_is_missing_until_the_running_servers_have_the_margin(
     else:
         run_round(simulation, running)
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)
 
 
 def test_status_request_ends_an_old_suspicion():

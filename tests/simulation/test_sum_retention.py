@@ -1,4 +1,4 @@
-"""A recorded sum replaces its votes, and takes over their repair, margin and handover."""
+"""A recorded sum replaces its votes, and takes over their repair, redundancy and handover."""
 
 import random
 
@@ -13,7 +13,7 @@ from tallynet.protocol.messages.tallying import RestoreRequest
 from tallynet.protocol.records import manifest as manifests
 from tallynet.protocol.records.blob import WHOLE
 from tallynet.protocol.services.dispersal.upload_bases import RETENTION_SECONDS
-from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.stored_sums import read_blob_indices
 from tests.simulation.support import (
@@ -193,7 +193,7 @@ def test_fold_waits_for_an_executor_that_drops_out_briefly():
     assert not counts[RestoreRequest]
 
 
-# Margins and repair
+# Redundancy and repair
 
 
 @pytest.mark.parametrize("loss", ["random", "cohort", "fastest"])
@@ -218,7 +218,7 @@ def test_tallies_stay_readable_after_every_disk_is_replaced_in_turn(server_count
     for peer in range(server_count):
         replace_disk(simulation, peer)
 
-    check_margins(simulation)
+    check_redundancy(simulation)
     read_tallies(simulation, server_count)
 
 
@@ -312,7 +312,7 @@ def test_disks_of_stopped_keepers_are_replaced_while_the_status_permits(
 
     start_peers(simulation, wiped)
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)
     read_tallies(simulation, 15)
 
 
@@ -329,7 +329,7 @@ def test_keeper_that_fails_during_its_repair_leaves_the_round_missing():
 
     start_peers(simulation, [1])
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)
 
 
 @pytest.mark.parametrize("server_count", [3, 12])
@@ -366,7 +366,7 @@ def test_tallies_outlive_all_of_their_first_keepers(old_count, new_count):
 
     read_tallies(simulation, old_count)
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)
     assert not list_abort_reasons(simulation)
 
 

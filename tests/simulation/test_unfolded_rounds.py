@@ -3,7 +3,7 @@
 import pytest
 
 from tallynet.protocol.messages.tallying import FragmentsReply
-from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.maintenance import start_servers_and_phones
 from tests.simulation.support import (
@@ -41,7 +41,7 @@ def check_missing_until_return(simulation, servers, start_folds):
     start_peers(simulation, servers)
     start_folds()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)
 
 
 def start_with_final_rounds(server_count, stopped_servers=()):

@@ -6,7 +6,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.protocol.messages.tallying import FragmentsReply
-from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.redundancy import wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.maintenance import start_servers_and_phones
 from tests.simulation.missing_rounds import check_round_stays_missing, is_round_missing

@@ -3,7 +3,7 @@
 import pytest
 
 from tallynet.protocol.interface import VoteState
-from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.redundancy import wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.maintenance import remove_peers, replace_disk
 from tests.simulation.repeated_votes import FIRST, SECOND

@@ -12,7 +12,7 @@ from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import ClosedSetReply, FragmentsReply, FragmentsRequest
 from tallynet.protocol.services.tallying import vote_store
 from tallynet.simulation.budgets import count_interruptions
-from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.redundancy import wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.lost_rounds import list_lost_rounds, poll_tally
 from tests.simulation.support import (

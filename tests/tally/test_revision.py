@@ -17,9 +17,9 @@ def test_revision_restores_the_vector(probe_count, class_count, has_reference):
     random = np.random.default_rng([probe_count, class_count])
     labels, base, other = random.integers(ABSTAIN, class_count, (3, probe_count), np.int32)
     codec = VectorCodec(probe_count, class_count, labels if has_reference else None)
-    for changed_share in (0, 0.1, 1):
-        vector = np.where(random.random(probe_count) < changed_share, other, base)
-        vector[random.random(probe_count) < changed_share / 3] = ABSTAIN
+    for changed_fraction in (0, 0.1, 1):
+        vector = np.where(random.random(probe_count) < changed_fraction, other, base)
+        vector[random.random(probe_count) < changed_fraction / 3] = ABSTAIN
         decoded = decode_revision(codec, encode_revision(codec, vector, base), base)
         np.testing.assert_array_equal(decoded, vector)
 

@@ -36,7 +36,7 @@ from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.handover import format_ranges, merge_ranges
-from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.records.registry import compute_fraction
 from tallynet.runtime.api.bodies import PeerStatus
 from tallynet.runtime.directory import SERVER_LIST_NAME, has_peer_run
 from tallynet.runtime.documents import encode_document
@@ -292,7 +292,7 @@ def _describe_acceptors(entries: list[roster.RosterEntry], settings: Settings) -
         f"Intermittent: {len(entries) - count}. Always on: {count}, of which "
         f"{count_decision_quorum(count, settings.quorum_percent)} must run for a decision, and "
         f"{holder_count} can hold votes. A round needs "
-        f"{format_count(compute_share(len(entries), settings.quorum_percent), 'vote')}."
+        f"{format_count(compute_fraction(len(entries), settings.quorum_percent), 'vote')}."
     )
     if holder_count < MIN_ADVISED_ACCEPTOR_COUNT:
         click.echo(

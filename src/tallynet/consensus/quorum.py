@@ -15,7 +15,7 @@ from msgspec import Struct
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 
 
-def compute_share(count: int, percent: int) -> int:
+def compute_fraction(count: int, percent: int) -> int:
     """Return ceil(count * percent / 100) in integer arithmetic, so that all peers agree on it."""
     return (count * percent + 99) // 100
 
@@ -31,7 +31,7 @@ def count_required_members(
 
 def count_decision_quorum(acceptor_count: int, quorum_percent: int) -> int:
     """Return how many of `acceptor_count` peers a decision or a certificate needs."""
-    share = compute_share(acceptor_count, quorum_percent)
+    share = compute_fraction(acceptor_count, quorum_percent)
     return max(share, count_required_members(acceptor_count))
 
 

@@ -24,8 +24,8 @@ _Item = TypeVar("_Item")
 class CohortHistory(NamedTuple):
     name: str
     shares: dict[int, float]  # of its registered peers that voted, by round; newest first
-    newest_share: float | None
-    mean_share: float
+    newest_fraction: float | None
+    mean_fraction: float
 
 
 class RoundTimes(NamedTuple):
@@ -145,9 +145,11 @@ def _list_cohort_histories(final_rounds: Sequence[FinalRound]) -> list[CohortHis
         )
         for name, values in shares.items()
     ]
-    by_share = sorted(histories, key=lambda item: min(item.newest_share or 0, item.mean_share))
-    by_fall = sorted(histories, key=lambda item: (item.newest_share or 0) - item.mean_share)
-    return list({item.name: item for item in _interleave_orders(by_share, by_fall)}.values())
+    by_fraction = sorted(
+        histories, key=lambda item: min(item.newest_fraction or 0, item.mean_fraction)
+    )
+    by_fall = sorted(histories, key=lambda item: (item.newest_fraction or 0) - item.mean_fraction)
+    return list({item.name: item for item in _interleave_orders(by_fraction, by_fall)}.values())
 
 
 _TEMPLATE = load_template("tallynet.dashboard", "page.html", {"number": "{:,}".format})

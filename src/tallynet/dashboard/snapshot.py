@@ -26,9 +26,9 @@ class FinalRound(NamedTuple):
     record: RoundRecord  # without `participants`, which has 40,000 entries in a large fleet
     participant_count: int
     # Shares of the probes. None until the labels are here; round 1, or one after a lost
-    # round, has no `changed_share`.
-    labeled_share: float | None = None
-    changed_share: float | None = None
+    # round, has no `changed_fraction`.
+    labeled_fraction: float | None = None
+    changed_fraction: float | None = None
     accuracy: FleetAccuracy | None = None
 
 
@@ -109,15 +109,15 @@ class SnapshotReader:
                 )
         previous: Vector | None = None
         for number in round_numbers:
-            if number not in known or known[number].labeled_share is not None:
+            if number not in known or known[number].labeled_fraction is not None:
                 previous = None
                 continue
             if (labels := self._fetch_labels(number) if previous is None else previous) is None:
                 continue
             previous = self._fetch_labels(number - 1) if number > 1 else None
             known[number] = known[number]._replace(
-                labeled_share=float(np.mean(labels != ABSTAIN)),
-                changed_share=None if previous is None else float(np.mean(labels != previous)),
+                labeled_fraction=float(np.mean(labels != ABSTAIN)),
+                changed_fraction=None if previous is None else float(np.mean(labels != previous)),
                 accuracy=_read_accuracy(status, number, labels),
             )
 

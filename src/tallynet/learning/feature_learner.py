@@ -13,7 +13,7 @@ from tallynet.learning.task import Task
 from tallynet.tally.vector import ABSTAIN
 
 # A class counts as outvoted by another if this share of at least this many votes got that label.
-MIN_OUTVOTED_SHARE = 0.75
+MIN_OUTVOTED_FRACTION = 0.75
 MIN_OUTVOTED_COUNT = 15
 
 _logger = logging.getLogger(__name__)
@@ -168,7 +168,7 @@ def _find_cycle(vote: Array, labels: Array) -> dict[int, int]:
     """
     pairs = np.stack([vote, labels])[:, (vote != ABSTAIN) & (labels != ABSTAIN)]
     (own, other), counts = np.unique(pairs, axis=1, return_counts=True)
-    minimums = np.maximum(MIN_OUTVOTED_COUNT, MIN_OUTVOTED_SHARE * np.bincount(pairs[0])[own])
+    minimums = np.maximum(MIN_OUTVOTED_COUNT, MIN_OUTVOTED_FRACTION * np.bincount(pairs[0])[own])
     is_outvoted = (own != other) & (counts >= minimums)
     successors = dict(zip(own[is_outvoted].tolist(), other[is_outvoted].tolist(), strict=True))
     while dead_ends := [key for key, label in successors.items() if label not in successors]:

@@ -20,7 +20,7 @@ from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES
 CLASS_COUNT = 32_000
 PROBE_COUNT = 50_000
 LANGUAGE_NAMES = ("A", "B", "C", "D", "E", "F")
-PHONE_SHARES = np.array([0.5, 0.25, 0.13, 0.07, 0.035, 0.015])
+PHONE_FRACTIONS = np.array([0.5, 0.25, 0.13, 0.07, 0.035, 0.015])
 WORD_COUNTS = (8000, 6000, 5000, 4000, 3000, 2000)
 FIRST_SLANG_WORD = sum(WORD_COUNTS)
 SLANG_RULE_COUNT = 30
@@ -54,14 +54,14 @@ class PhoneProfile(NamedTuple):
 def assign_language(phone_index: int) -> int:
     """Return the first language of a phone.
 
-    Adams's apportionment keeps every prefix of the phones close to `PHONE_SHARES`, and gives each
-    language a phone before any language gets a second one.
+    Adams's apportionment keeps every prefix of the phones close to `PHONE_FRACTIONS`, and gives
+    each language a phone before any language gets a second one.
     """
-    phone_counts = np.zeros(len(PHONE_SHARES))
+    phone_counts = np.zeros(len(PHONE_FRACTIONS))
     language = 0
     # The shares are multiples of 1/200, so the sequence repeats after 200 phones.
     for _ in range(phone_index % 200 + 1):
-        language = int(np.argmin(phone_counts / PHONE_SHARES))
+        language = int(np.argmin(phone_counts / PHONE_FRACTIONS))
         phone_counts[language] += 1
     return language
 
@@ -160,11 +160,13 @@ class SyntheticCorpus:
     def _create_profile(self, phone_index: int) -> PhoneProfile:
         random = self._create_random(Stream.PROFILE, phone_index)
         language = assign_language(phone_index)
-        other_shares = np.where(np.arange(len(PHONE_SHARES)) == language, 0, PHONE_SHARES)
+        other_shares = np.where(np.arange(len(PHONE_FRACTIONS)) == language, 0, PHONE_FRACTIONS)
         trigger_ranks = random.choice(np.arange(10, 301), SLANG_RULE_COUNT, replace=False)
         return PhoneProfile(
             language=language,
-            second_language=random.choice(len(PHONE_SHARES), p=other_shares / other_shares.sum()),
+            second_language=random.choice(
+                len(PHONE_FRACTIONS), p=other_shares / other_shares.sum()
+            ),
             second_language_probability=random.beta(1, 5),
             example_count=int(np.clip(random.lognormal(np.log(8000), 0.7), 2000, 50_000)),
             slang_triggers=self._first_words[language] + trigger_ranks,

@@ -10,8 +10,8 @@ from tallynet.protocol.coordination.decision_path import DecisionPath
 from tallynet.protocol.coordination.election_routing import ElectionRouting
 from tallynet.protocol.coordination.freshness_requester import FreshnessRequester
 from tallynet.protocol.coordination.handover_reporter import HandoverReporter
-from tallynet.protocol.coordination.margin_check import MarginCheck
 from tallynet.protocol.coordination.peer_services import PeerServices
+from tallynet.protocol.coordination.redundancy_check import RedundancyCheck
 from tallynet.protocol.coordination.report_routing import ReportRouting
 from tallynet.protocol.coordination.warm_up import WarmUp
 from tallynet.protocol.messages.cell_log import (
@@ -247,7 +247,7 @@ class Attempt:
             services.heartbeats.list_recipients,
         )
         self._requester = FreshnessRequester(services, cell, router, self._proposer)
-        self.margin_check = MarginCheck(services, self._proposer)
+        self.redundancy_check = RedundancyCheck(services, self._proposer)
         self.decision_path = DecisionPath(
             services,
             cell,
@@ -395,7 +395,7 @@ class Attempt:
             self.voter.check_timeouts()
             if self.voter.state == "none" or self.voter.is_listed:
                 self._reminder.request_leader()
-        if not self.is_ready or self.margin_check.needs_renewal():
+        if not self.is_ready or self.redundancy_check.needs_renewal():
             self._requester.send_request()
         self._disperser.check_timeouts()
         self.holder.check_timeouts()

@@ -305,7 +305,7 @@ class ClientRequests:
         attempt = self._get_attempt()
         rounds = (
             self._repair.find_missing_round(),
-            None if attempt is None else attempt.margin_check.find_missing_round(),
+            None if attempt is None else attempt.redundancy_check.find_missing_round(),
             None if self._is_ready() else self._finality.last_final_round + 1,
         )
         return min(filter(None, rounds), default=None)

@@ -81,7 +81,7 @@ class Header(Struct, frozen=True):
     commit_count: int = 0  # format 1 has none
     # The commits that the main file has without its WAL, at least. Formats 1 to 3 have none.
     checkpoint_count: int = 0
-    stamp: str = ""  # of the files that the last commit went to; see `Witness`
+    stamp: str = ""  # of the files that the last commit went to; see `RollbackMarkers`
 
     def lacks_checkpoint(self, main_commit_count: int | None) -> bool:
         """An older main file under this WAL has old versions of rows, with valid checksums."""

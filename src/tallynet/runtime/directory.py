@@ -26,7 +26,7 @@ from tallynet.runtime.files import (
 from tallynet.runtime.gateway.config import GatewayConfig, read_gateway_config
 from tallynet.runtime.keys import derive_peer_public_key
 from tallynet.runtime.listen_options import ListenOptions
-from tallynet.runtime.witness import WITNESS_NAME
+from tallynet.runtime.witness import COMMITS_NAME
 
 CONFIG_FORMAT_VERSION = 1
 CONFIG_NAME = "peer.json"
@@ -103,7 +103,7 @@ def write_peer_files(
     if not config.member.is_intermittent:
         owner = Owner(genesis_digest, config.member.index)
         create_file(state_path / DATABASE_NAME, build_database_image(owner, build_initial_batch()))
-        create_file(path / WITNESS_NAME, b"")
+        create_file(path / COMMITS_NAME, b"")
     create_file(path / KEY_NAME, private_key)
     create_file(path / CONFIG_NAME, encode_document(config))
 

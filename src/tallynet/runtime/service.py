@@ -88,7 +88,7 @@ async def serve_until_cancelled(
 async def _serve_directory(directory: PeerDirectory, report_start: Callable[[], None]) -> None:
     owner = Owner(directory.genesis_digest, directory.config.member.index)
     locked_state = directory.path.stat()
-    storage = _open_witnessed_storage(directory, owner, 0)
+    storage = _open_marked_storage(directory, owner, 0)
     may_discard = True  # once, so that a peer between two running chains reports `diverged`
     while True:
         try:
@@ -105,11 +105,11 @@ async def _serve_directory(directory: PeerDirectory, report_start: Callable[[], 
         storage = await _reopen_storage(directory, locked_state, owner, storage.commit_count)
 
 
-def _open_witnessed_storage(directory: PeerDirectory, owner: Owner, commit_count: int) -> Storage:
+def _open_marked_storage(directory: PeerDirectory, owner: Owner, commit_count: int) -> Storage:
     with contextlib.ExitStack() as resources:
         storage = open_storage(directory.state_path, owner, commit_count)
         resources.callback(storage.close)
-        storage.attach_witness(directory.private_key)
+        storage.attach_rollback_markers(directory.private_key)
         resources.pop_all()
     if storage.origin is DiskOrigin.RESTORED and storage.read_row(WIPED_HEIGHT_KEY) is not None:
         log_warning("database_restored", reason="it is a copy, or lacks commits of this peer")
@@ -124,7 +124,7 @@ async def _reopen_storage(
         if not (directory.path.exists() and os.path.samestat(directory.path.stat(), locked_state)):
             raise OperatorError(f"{directory.path} was deleted, moved or replaced")
         try:
-            return _open_witnessed_storage(directory, owner, commit_count)
+            return _open_marked_storage(directory, owner, commit_count)
         except StorageUnavailableError as error:
             log_warning("storage_unavailable", reason=str(error))
 

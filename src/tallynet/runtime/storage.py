@@ -31,7 +31,7 @@ from tallynet.runtime.database import (
     verify_row,
 )
 from tallynet.runtime.key_index import KeyIndex
-from tallynet.runtime.witness import DatabaseSummary, Witness
+from tallynet.runtime.witness import DatabaseSummary, RollbackMarkers
 from tallynet.runtime.writer_thread import WriterThread
 
 MAX_WAL_BYTES = 4 * 2**20
@@ -67,14 +67,14 @@ class Storage:
     def __init__(self, path: Path, owner: Owner, minimum_commit_count: int) -> None:
         self._path = path
         self._owner = owner
-        self._witness: Witness | None = None
-        self._witnessed_count = 0  # later commits count on from it, so no count is used twice
+        self._markers: RollbackMarkers | None = None
+        self._marked_count = 0  # later commits count on from it, so no count is used twice
         self.origin = DiskOrigin.UNVERIFIED
         # Always a subset of the committed keys: a key is added after the commit that stores it,
         # and removed before the commit that deletes it.
         self._index = KeyIndex()
         with contextlib.ExitStack() as resources, translate_errors(path):
-            self._witness_resources = resources.enter_context(contextlib.ExitStack())
+            self._marker_resources = resources.enter_context(contextlib.ExitStack())
             self._counter = resources.enter_context(contextlib.closing(CommitCounter(path)))
             self._modification_time_ns = _read_modification_time(path)  # before any write
             verify_file_version(path)
@@ -109,15 +109,15 @@ class Storage:
         """Wait for a running commit, then close the database."""
         self._resources.close()
 
-    def attach_witness(self, private_key: bytes) -> None:
+    def attach_rollback_markers(self, private_key: bytes) -> None:
         """Determine `origin`, and record each later commit outside `state/` too."""
         with translate_errors(self._path):
-            witness = self._witness = Witness(self._path.parent, self._owner, private_key)
-            self._witness_resources.callback(witness.close)
+            markers = self._markers = RollbackMarkers(self._path.parent, self._owner, private_key)
+            self._marker_resources.callback(markers.close)
             decision = self.read_row(Key(Table.DECISION, self._decided_height))
             database = DatabaseSummary(self._first_header, decision, self._modification_time_ns)
-            self.origin = witness.classify_database(database, self._decided_height)
-            self._witnessed_count = witness.commit_count
+            self.origin = markers.classify_database(database, self._decided_height)
+            self._marked_count = markers.commit_count
 
     def read_row(self, key: Key) -> bytes | None:
         if key.table is Table.BLOB:
@@ -176,7 +176,7 @@ class Storage:
         ]
         row_count = self._index.key_count + len(new_keys)
         heights = (key.number for key in batch.rows if key.table is Table.DECISION)
-        commit_count = max(self.commit_count, self._witnessed_count) + 1
+        commit_count = max(self.commit_count, self._marked_count) + 1
         decided_height = max([self._index.find_last_number(Table.DECISION), *heights])
         record = CommitRecord(commit_count, decided_height)
         header = Header(
@@ -185,7 +185,7 @@ class Storage:
             row_count,
             record.commit_count,
             self._checkpoint_count,
-            self._first_header.stamp if self._witness is None else self._witness.stamp,
+            self._first_header.stamp if self._markers is None else self._markers.stamp,
         )
 
         def commit() -> None:
@@ -198,8 +198,8 @@ class Storage:
                 commit_batch(self._write_cursor, batch, header)
                 self._check_files()
                 self._counter.write_record(record)
-                if self._witness is not None:
-                    self._witness.write_record(record)
+                if self._markers is not None:
+                    self._markers.write_record(record)
                 self._run_due_checkpoint(record.commit_count)
                 self._blobs.delete_files(blob_batch)  # after the decision that allows it
 

@@ -27,15 +27,15 @@ MAX_GAP_SECONDS = 2.0
 # Connections share the uplink's queue, whose losses can stop one of them for many seconds. So a
 # connection without progress counts as slow if this share of those in use has a backlog, and one
 # of the backlogs has advanced within `CONGESTION_SECONDS`.
-CONGESTED_SHARE = 0.25
+CONGESTED_FRACTION = 0.25
 CONGESTION_SECONDS = 5.0
 # With more connected peers than this, answers to their small requests can *overload* the uplink.
 MAX_UNMONITORED_LINK_COUNT = 32
 # That takes this many connections with late acknowledgements in one interval. A dead peer has none.
-# A full queue either drops packets, on `CONGESTED_SHARE` of the acknowledged connections, or delays
-# nearly all of them. If every peer has a slow link, only `TransferDelays` can tell the difference.
+# A full queue either drops packets, on `CONGESTED_FRACTION` of the acknowledged connections, or
+# delays nearly all of them. If every peer has a slow link, only `TransferDelays` can tell which.
 MIN_LATE_CONNECTION_COUNT = 4
-MAX_TIMELY_SHARE = 0.1  # of the late acknowledgements
+MAX_TIMELY_FRACTION = 0.1  # of the late acknowledgements
 COUNT_DECAY_FACTOR = 0.9  # for each interval: the acknowledgements of one burst arrive in several
 
 _Acknowledgement = Literal["timely", "late", "lossy"]
@@ -114,7 +114,7 @@ class TransferMonitor:
         kinds = map(_classify_acknowledgement, transfers.values(), states.values())
         advancing, acknowledged = set(), Counter[_Acknowledgement](filter(None, kinds))
         late_count = acknowledged.total() - acknowledged["timely"]
-        is_uplink_slow = late_count >= max(1, CONGESTED_SHARE * acknowledged.total())
+        is_uplink_slow = late_count >= max(1, CONGESTED_FRACTION * acknowledged.total())
         for connection, transfer in transfers.items():
             state = states[connection]
             self._check_reception(connection.peer, transfer, state)
@@ -128,7 +128,7 @@ class TransferMonitor:
         backlog_count = sum(bool(item.seconds) and not item.is_interrupted for item in backlogs)
         self._congestion_seconds -= CHECK_INTERVAL_SECONDS
         is_overloaded = self._check_overload(acknowledged)
-        if advancing and backlog_count >= CONGESTED_SHARE * len(transfers):
+        if advancing and backlog_count >= CONGESTED_FRACTION * len(transfers):
             self._congestion_seconds = CONGESTION_SECONDS
         for connection, transfer in transfers.items():
             is_late = transfer.outbound.seconds >= MIN_DELAY_SECONDS
@@ -145,8 +145,8 @@ class TransferMonitor:
         late_count = counts["late"] + counts["lossy"]
         self._late_sum = COUNT_DECAY_FACTOR * self._late_sum + late_count
         self._timely_sum = COUNT_DECAY_FACTOR * self._timely_sum + counts["timely"]
-        is_delaying = self._timely_sum <= MAX_TIMELY_SHARE * self._late_sum
-        is_dropping = counts["lossy"] >= CONGESTED_SHARE * counts.total()
+        is_delaying = self._timely_sum <= MAX_TIMELY_FRACTION * self._late_sum
+        is_dropping = counts["lossy"] >= CONGESTED_FRACTION * counts.total()
         if late_count >= MIN_LATE_CONNECTION_COUNT and (is_delaying or is_dropping):
             if is_dropping:
                 self._congestion_seconds = CONGESTION_SECONDS

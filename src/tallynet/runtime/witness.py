@@ -1,6 +1,6 @@
 """Evidence, outside the database, of whether `state/` is the newest that its peer has written.
 
-A disk is restored if it is not the files that its last commit went to, or if a witness has counted
+A disk is restored if it is not the files that its last commit went to, or if a marker has counted
 more commits than it has:
 
 - The `CommitMarker` reveals every copy of `state/`, and files that were copied into it.
@@ -26,8 +26,8 @@ from tallynet.runtime.file_identity import read_file_identity
 from tallynet.runtime.files import sync_directory, write_new_file
 from tallynet.runtime.host_record import HostRecord
 
-WITNESS_NAME = "commits"
-_FIRST_WITNESSED_FORMAT_VERSION = 4
+COMMITS_NAME = "commits"
+_FIRST_MARKED_FORMAT_VERSION = 4
 
 
 class DatabaseSummary(NamedTuple):
@@ -38,7 +38,7 @@ class DatabaseSummary(NamedTuple):
     modification_time_ns: int  # of the main file or the WAL
 
 
-class Witness:
+class RollbackMarkers:
     def __init__(self, state_path: Path, owner: Owner, private_key: bytes) -> None:
         self._state_path = state_path
         self._marker = CommitMarker(state_path)
@@ -48,7 +48,7 @@ class Witness:
             resources.callback(self._host.close)
             records = list(self._host.read_records())
             self._host_count = max(records, default=CommitRecord()).commit_count
-            self._descriptor = _open_witness_file(state_path.parent)
+            self._descriptor = _open_commits_file(state_path.parent)
             if self._descriptor is not None:
                 resources.callback(os.close, self._descriptor)
                 records.append(read_commit_record(self._descriptor))
@@ -64,7 +64,7 @@ class Witness:
         header = database.header
         if not self._has_original_files(database):
             return DiskOrigin.RESTORED
-        if header.format_version < _FIRST_WITNESSED_FORMAT_VERSION:
+        if header.format_version < _FIRST_MARKED_FORMAT_VERSION:
             # An earlier release updates no count. If it has continued from a backup, the
             # commits that the backup lacks no longer matter once their height is decided.
             is_repeated = self.commit_count and decided_height <= self._decided_height
@@ -107,9 +107,9 @@ def _is_counted(header: Header, commit_count: int | None) -> bool:
     return commit_count is not None and header.commit_count <= commit_count + 1
 
 
-def _open_witness_file(peer_path: Path) -> int | None:
+def _open_commits_file(peer_path: Path) -> int | None:
     """Return None if the peer may write only to `state/`."""
-    path = peer_path / WITNESS_NAME
+    path = peer_path / COMMITS_NAME
     try:
         with contextlib.suppress(FileExistsError):
             write_new_file(path, b"")

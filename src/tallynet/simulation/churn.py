@@ -8,8 +8,8 @@ count every acknowledged voter, although none of those phones returns.
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.records.decision import Abort
-from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.network import Cut
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.violation import ViolationError
@@ -174,7 +174,7 @@ class Churn:
             self._check_voters(acknowledged)
         simulation.start_peers(simulation.registered)
         wait_for_shares(simulation, _TIMEOUT_SECONDS)
-        check_margins(simulation)
+        check_redundancy(simulation)
 
     def _check_voters(self, acknowledged: set[int]) -> None:
         decisions = [d for d in self._chain.decisions if d.round_number == self._round_number]

@@ -27,7 +27,7 @@ class DailyCycle:
             self._scheduler.call_later(self._sleep.day_seconds, self._start_day)
             for node in self._simulation.nodes.values():
                 if node.member.is_intermittent:
-                    share = self._random.random() * self._sleep.waking_share
+                    share = self._random.random() * self._sleep.waking_fraction
                     delay = share * self._sleep.day_seconds
                     self._scheduler.call_later(delay, self._start_visit, node)
 

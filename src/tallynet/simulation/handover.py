@@ -10,8 +10,8 @@ from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.protocol.records.decision import Decision
-from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.node import Process
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import Workload, build_member
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.traffic import Traffic
@@ -154,4 +154,4 @@ class Handover:
             self._random.choice(clients).read_tally(round_number, range(settings.probe_count))
         simulation.wait_for_answers(_STEP_TIMEOUT_SECONDS)
         wait_for_shares(simulation, _STEP_TIMEOUT_SECONDS)
-        check_margins(simulation)
+        check_redundancy(simulation)

@@ -4,8 +4,8 @@ Together, the steps exceed every bound on lost disks. But each waits for the sta
 next, so no vote and no retained tally may be lost.
 """
 
-from tallynet.simulation.margins import check_margins, needs_offline_server, wait_for_shares
 from tallynet.simulation.node import Node
+from tallynet.simulation.redundancy import check_redundancy, needs_offline_server, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
@@ -60,7 +60,7 @@ class Maintenance:
         simulation.start_peers(simulation.registered)
         simulation.wait_for_catch_up(simulation.registered, _STEP_TIMEOUT_SECONDS)
         wait_for_shares(simulation, _STEP_TIMEOUT_SECONDS)
-        check_margins(simulation)
+        check_redundancy(simulation)
 
     def _replace_disks(self) -> None:
         simulation, peers = self._simulation, self._list_running_peers()

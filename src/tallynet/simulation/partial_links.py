@@ -47,8 +47,10 @@ class PartialLinks:
         self._extend_core()
         others = list(simulation.registered - self._core)
         simulation.hooks.add_note(f"phase with partial links and the core {self._core}")
-        abstention_share = random.choice([0, 0.5, 1])
-        self._traffic.abstainers = {peer for peer in others if random.random() < abstention_share}
+        abstention_fraction = random.choice([0, 0.5, 1])
+        self._traffic.abstainers = {
+            peer for peer in others if random.random() < abstention_fraction
+        }
         first_round = simulation.last_final_round + 1
         self._traffic.start_voting(first_round + _ROUND_COUNT - 1, Workload())
         delay = random.choice([0, random.random() * _MAX_FAULT_DELAY_SECONDS])

@@ -14,10 +14,10 @@ from tallynet.simulation.daily_cycle import DailyCycle
 from tallynet.simulation.faults import FaultInjector
 from tallynet.simulation.handover import Handover
 from tallynet.simulation.maintenance import Maintenance
-from tallynet.simulation.margins import check_round_margin, wait_for_shares
 from tallynet.simulation.offline_voters import OfflineVoters
 from tallynet.simulation.partial_links import PartialLinks
 from tallynet.simulation.recovery_checker import RecoveryChecker
+from tallynet.simulation.redundancy import check_round_redundancy, wait_for_shares
 from tallynet.simulation.retention import RetentionChecker
 from tallynet.simulation.scenario import DiskModel, Workload
 from tallynet.simulation.settings_orders import SettingsOperator
@@ -238,4 +238,4 @@ class Phases:
         simulation.wait_for_answers(READ_TIMEOUT_SECONDS)
         wait_for_shares(simulation, REPAIR_TIMEOUT_SECONDS)
         for round_number in self._retention.list_recoverable_rounds():
-            check_round_margin(simulation, round_number)
+            check_round_redundancy(simulation, round_number)

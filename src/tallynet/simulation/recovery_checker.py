@@ -2,7 +2,7 @@
 
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.decision import Abort, Decision, Final
-from tallynet.simulation.margins import read_fragment_indices
+from tallynet.simulation.redundancy import read_fragment_indices
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.violation import ViolationError
 

@@ -4,7 +4,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.decision import Decision
-from tallynet.simulation.margins import list_retained_rounds, read_fragment_indices
+from tallynet.simulation.redundancy import list_retained_rounds, read_fragment_indices
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.stored_sums import (
     find_recorded_sum,

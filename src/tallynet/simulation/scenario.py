@@ -18,7 +18,7 @@ from tallynet.simulation.server_lists import derive_simulated_key, sign_server_l
 OPERATOR_PRIVATE_KEY = bytes(32)  # of every simulated network
 
 # (minimum, maximum) peer count: share of the seeds. The cost of a run grows faster than its size.
-_PEER_COUNT_SHARES = {
+_PEER_COUNT_FRACTIONS = {
     (1, 2): 4,
     (3, 5): 34,
     (6, 12): 42,
@@ -107,7 +107,7 @@ class Sleep:
     """When the intermittent peers run; see `DailyCycle`."""
 
     day_seconds: float = 0.0  # with 0, nothing stops or starts them
-    waking_share: float = 1.0  # of a day: the part in which they start, small for one time zone
+    waking_fraction: float = 1.0  # of a day: the part in which they start, small for one time zone
     max_stay_seconds: float = 0.0  # after the acknowledgement
     wipe_probability: float = 0.0  # for each start. No bound applies: they accept nothing.
 
@@ -207,7 +207,7 @@ def _add_sleep(random: Random, scenario: Scenario) -> Scenario:
     members = [convert_to_phone(m) if m.index >= always_on_count else m for m in members]
     sleep = Sleep(
         day_seconds=random.choice([20, 60]),
-        waking_share=random.choice([0.2, 1, 1]),
+        waking_fraction=random.choice([0.2, 1, 1]),
         max_stay_seconds=random.choice([0, 2, 15]),
         wipe_probability=random.choice([0, 0.05, 0.3]),
     )
@@ -253,7 +253,9 @@ def _generate_churn_scenario(seed: int) -> Scenario:
 
 def _generate_always_on_scenario(seed: int) -> Scenario:
     random = Random(f"scenario {seed}")
-    (size_range,) = random.choices(list(_PEER_COUNT_SHARES), list(_PEER_COUNT_SHARES.values()))
+    (size_range,) = random.choices(
+        list(_PEER_COUNT_FRACTIONS), list(_PEER_COUNT_FRACTIONS.values())
+    )
     peer_count = random.randint(*size_range)
     links = tuple(random.choices(random.choice(_LINK_MIXES), k=peer_count))
     scenario = Scenario(
@@ -362,13 +364,13 @@ def _generate_members(random: Random, links: Sequence[LinkClass]) -> tuple[Membe
     """The link hints are absent, unrelated to the links, or exact."""
     wrong_rates = random.choice([[0], [0, 256, 1_000, 20_000], [128, 256, 256, 5_000], []])
     cohorts = random.choice([[""], ["en", "es"], ["en", "en", "es", "hi"]])
-    outbound_only_share = random.choice([0] * 6 + [0.25, 0.6])
+    outbound_only_fraction = random.choice([0] * 6 + [0.25, 0.6])
     return tuple(
         build_member(
             index,
             random.choice(wrong_rates or [min(link.uplink_kbps, 1_000_000)]),
             random.choice(cohorts),
-            accepts_inbound=index < 3 or random.random() >= outbound_only_share,
+            accepts_inbound=index < 3 or random.random() >= outbound_only_fraction,
         )
         for index, link in enumerate(links)
     )
@@ -385,8 +387,8 @@ def _scale_timers(random: Random, timing: Timing) -> Timing:
 
 def _add_faults(random: Random, scenario: Scenario) -> Scenario:
     """Enable a random subset of the faults, because some faults hide the effects of others."""
-    enabled_share = random.choice([0.15, 0.3, 0.6, 1.0])
-    faults = [fault for fault in _INDEPENDENT_FAULTS if random.random() < enabled_share]
+    enabled_fraction = random.choice([0.15, 0.3, 0.6, 1.0])
+    faults = [fault for fault in _INDEPENDENT_FAULTS if random.random() < enabled_fraction]
     link_faults = LinkFaults(
         loss_probability=random.choice([0, 0, 0.01, 0.05, 0.2]),
         duplication_probability=random.choice([0, 0.02, 0.2]),

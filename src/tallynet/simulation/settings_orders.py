@@ -10,7 +10,7 @@ from tallynet.simulation.simulation import Simulation
 
 _SEQUENCE_STEP = 1_000  # `ListPublisher` takes the sequences in between
 _MEAN_INTERVAL_SECONDS = 6.0
-_UPGRADED_SHARE = 0.9  # of the processes
+_UPGRADED_FRACTION = 0.9  # of the processes
 _VALUES: dict[str, list[float]] = {
     "minimum_label_votes": [1, 1, 2, 3, 0],  # 0 is out of range, so a `Final` refuses it
     "retained_round_count": [1, 2, 3, 100],
@@ -59,7 +59,7 @@ class SettingsOperator:
 
     def _select_release(self, process: Process) -> None:
         """The next version changes nothing, so the others keep running after an upgrade."""
-        if not process.phone and self._random.random() < _UPGRADED_SHARE:
+        if not process.phone and self._random.random() < _UPGRADED_FRACTION:
             process.peer.versions.newest_version = NEWEST_VERSION + 1
 
     def _submit_order(self) -> None:

@@ -40,7 +40,7 @@ OFFSET_PRECISION = 20.0
 FIT_ITERATION_COUNT = 30
 # The share of the words that a phone has never typed, and that are outside the vocabulary, which it
 # expects to be words that the fleet has spelled.
-ELECTED_WORD_SHARE = 0.3
+ELECTED_WORD_FRACTION = 0.3
 BATCH_SIZE = 64
 # Shared counts are multiplied by this power of how much more often the phone types their word than
 # the public text does. That favors the labels of its own language and topics.
@@ -133,7 +133,7 @@ class Predictor:
         self._own_shares = own_counts / (word_counts[task.class_count :].sum() + 1)
         self._new_share = 1 - self._own_shares.sum()
         elected = np.array([fleet.words.get(word, 0.0) for word in self.words[task.class_count :]])
-        elected_shares = ELECTED_WORD_SHARE * self._new_share * elected / max(elected.sum(), 1)
+        elected_shares = ELECTED_WORD_FRACTION * self._new_share * elected / max(elected.sum(), 1)
         self._unknown_shares = np.maximum(self._own_shares, elected_shares).astype(np.float32)
 
         self.tables = {("public", table.order): table for table in task.public_tables}

@@ -16,7 +16,9 @@ def archive_closed_sets(disk: Disk, height: int) -> None:
     The runtime keeps a few bytes of memory for each row with a name, but none for this one.
     """
     rows = disk.read_rows(Table.CLOSED_SET, height).values()
-    if list(rows) == [disk.read_row(Key(Table.VOTE_IDS, height))]:  # as on an archivist of one cell
+    if list(rows) == [
+        disk.read_row(Key(Table.VOTE_IDS, height))
+    ]:  # as on a vote id replica of one cell
         return
     if merged := {
         voter: item for row in rows for voter, item in decode_value(row, Admissions).items()

@@ -34,7 +34,7 @@ class DiskRecord(Struct, frozen=True, array_like=True):
     is_restored: bool = False  # whether a copy or a restore is why the peer last counted as wiped
     is_unconfirmed: bool = False  # it was empty, and no quorum has confirmed its chain since
     # Up to this height, the disk may lack votes or log entries that it should have, or has logged
-    # a vote that too few holders store. Those votes have their margin only in a recorded sum.
+    # a vote that too few holders store. Those votes have full redundancy only in a recorded sum.
     degraded_height: int = UNBOUNDED_HEIGHT
 
 

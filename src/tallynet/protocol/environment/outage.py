@@ -21,11 +21,11 @@ from tallynet.protocol.environment.timing import Timing
 # An outage is at least this many of the servers that a peer waits for, and this share of them.
 # Fewer drop out in every round.
 MIN_SILENT_COUNT = 8
-MIN_SILENT_SHARE = 0.15
+MIN_SILENT_FRACTION = 0.15
 # Likewise for the acceptors that a decision lists as absent. Many of a smaller share are back soon.
-MIN_ABSENT_SHARE = 0.2
+MIN_ABSENT_FRACTION = 0.2
 # If fewer have answered, the fault may be at this peer's own link.
-MIN_ANSWERED_SHARE = 0.4
+MIN_ANSWERED_FRACTION = 0.4
 SLOWEST_ANSWER_MULTIPLE = 2
 
 
@@ -74,7 +74,7 @@ class Outage:
 
     def handle_decision(self, absent: PeerSet, acceptor_count: int) -> None:
         self.absent = absent
-        is_outage = len(absent) >= max(MIN_SILENT_COUNT, MIN_ABSENT_SHARE * acceptor_count)
+        is_outage = len(absent) >= max(MIN_SILENT_COUNT, MIN_ABSENT_FRACTION * acceptor_count)
         self._decision_time = self._clock.now if is_outage else None
 
     def record_ping(self) -> None:
@@ -103,8 +103,8 @@ class Outage:
         return (
             # After an outage of its own, this peer's connections recover one by one.
             self._clock.now > self._return_time + self._timing.demand_lease_seconds
-            and silent_count >= max(MIN_SILENT_COUNT, MIN_SILENT_SHARE * watched_count)
-            and answered_count >= MIN_ANSWERED_SHARE * watched_count
+            and silent_count >= max(MIN_SILENT_COUNT, MIN_SILENT_FRACTION * watched_count)
+            and answered_count >= MIN_ANSWERED_FRACTION * watched_count
             and self.start_outage(self._timing.demand_lease_seconds)
         )
 

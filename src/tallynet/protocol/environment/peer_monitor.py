@@ -46,7 +46,7 @@ REACTION_DELAY_SECONDS = 0.02
 MIN_HEDGE_COUNT = 3
 WATCHES_PER_HEDGE = 8
 # Probes slow down as a wait goes on: their interval is this share of its length.
-PROBE_BACKOFF_SHARE = 0.25
+PROBE_BACKOFF_FRACTION = 0.25
 _LINK_TYPES = (Ping, Pong)
 
 
@@ -199,7 +199,7 @@ class PeerMonitor:
             return False
         watch, timeout = self._watches[peer], self.hedge_timeout_seconds
         if not watch.ping_count:
-            interval = max(timeout / 2, PROBE_BACKOFF_SHARE * (self._clock.now - wait_start))
+            interval = max(timeout / 2, PROBE_BACKOFF_FRACTION * (self._clock.now - wait_start))
             interval += self.delays.get_overload_delay(peer)
             if not self._clock.check_deadline(max(health.heard_time + interval, watch.resume_time)):
                 return True

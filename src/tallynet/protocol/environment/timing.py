@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from tallynet.consensus.peer_set import PeerSet
 
 # Noticing a failure may take this share of the time that a wait has already lasted.
-PING_BACKOFF_SHARE = 1 / 30
+PING_BACKOFF_FRACTION = 1 / 30
 # A set that changes with each visit is sent whole, so its rate is limited in bytes: each 8 s for
 # 1,000,000 phones. The bitmaps of up to 32,000 indices are exempt.
 SET_BYTES_PER_SECOND, UNLIMITED_SET_BYTES = 16_000, 4_096
@@ -100,12 +100,12 @@ class Timing:
 
     def compute_ping_interval(self, wait_seconds: float) -> float:
         """The interval grows with a wait, so a round that is open for hours is quiet."""
-        interval = min(PING_BACKOFF_SHARE * wait_seconds, self.reminder_interval_seconds)
+        interval = min(PING_BACKOFF_FRACTION * wait_seconds, self.reminder_interval_seconds)
         return max(self.ping_interval_seconds, interval)
 
     def is_long_wait(self, wait_seconds: float) -> bool:
         """Return whether the pings have begun to back off: seconds then no longer matter."""
-        return PING_BACKOFF_SHARE * wait_seconds >= self.ping_interval_seconds
+        return PING_BACKOFF_FRACTION * wait_seconds >= self.ping_interval_seconds
 
     def compute_renewal_interval(self, lease_age_seconds: float) -> float:
         """A voter renews its lease so often that its leader never has to ping it."""

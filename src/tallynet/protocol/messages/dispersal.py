@@ -73,7 +73,7 @@ class UploadBase(AttemptMessage, tag=131):
     payload: bytes
 
 
-class Share(NamedTuple):
+class DispersalSplit(NamedTuple):
     """The receiver sends the first or the last fragments, and the delegate `partner` the rest."""
 
     partner: PeerIndex
@@ -88,7 +88,7 @@ class Upload(AttemptMessage, tag=13):
     slices: list[bytes]  # those of the cell, or a single one
     # With it, that single one is a revision of that earlier vote of the sender.
     base_id: NewVoteId | None = None
-    share: Share | None = None
+    split: DispersalSplit | None = None
 
     @property
     def byte_count(self) -> int:

@@ -143,7 +143,7 @@ def list_helpers(layout: Layout, cell: Cell, delegate: int) -> list[int]:
     return [peer for peer in slower_holders if LOW_BANDWIDTH_KBPS <= get_rate(peer) <= max_rate]
 
 
-def count_first_share(
+def count_first_fragments(
     placement: Placement, delegates: Sequence[int], fragments: Sequence[bytes], lead_seconds: float
 ) -> int:
     """Return how many `fragments` the first of two `delegates` sends, so that both end together.

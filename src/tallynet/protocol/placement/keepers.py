@@ -23,7 +23,7 @@ from tallynet.protocol.placement.placement import (
 )
 from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
 from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, FRAGMENT_INDICES, WHOLE
-from tallynet.protocol.records.registry import Registry, compute_share
+from tallynet.protocol.records.registry import Registry, compute_fraction
 
 MAX_WHOLE_COPY_COUNT = 7  # of up to this many servers, each has the blob itself
 MAX_SMALL_GROUP_SIZE = 32  # of up to this many, each is a keeper, and any quarter rebuilds a blob
@@ -43,7 +43,7 @@ class ToleratedLoss(NamedTuple):
 
     def count_lost_servers(self, server_count: int) -> int:
         """A small group survives a loss that takes only servers."""
-        lost_count = compute_share(server_count, self.server_percent)
+        lost_count = compute_fraction(server_count, self.server_percent)
         if server_count <= MAX_SMALL_GROUP_SIZE:
             lost_count = self.peer_count
         return min(lost_count, server_count * MAX_SERVER_LOSS_PERCENT // 100)
@@ -97,7 +97,7 @@ class Keepers:
         return _assign_indices(peers[:keeper_count], share_size, self.shares)
 
     def find_essential_keepers(self, silent: PeerSet) -> PeerSet:
-        """Return the silent keepers if the others alone lack the margin.
+        """Return the silent keepers if the others alone lack full redundancy.
 
         That is the tolerated loss, but at least one and at most three quarters of the servers left.
         """

@@ -10,10 +10,10 @@ from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
 
 @lru_cache(maxsize=2)
 def find_required_servers(layout: Layout) -> PeerSet:
-    """Return the absent servers if the margin needs them: each then gets a share on its return.
+    """Return the absent servers if the redundancy needs them: each then gets a share on its return.
 
-    As at a vote's admission, a twelfth of the margin may be missing. With several cells, the
-    margin is that of each cell, which an outage does not shrink.
+    As at a vote's admission, a twelfth of the redundancy may be missing. With several cells, the
+    redundancy is that of each cell, which an outage does not shrink.
     """
     servers = layout.fleet_rule.servers - layout.leaving
     absent = servers & layout.absent
@@ -24,7 +24,7 @@ def find_required_servers(layout: Layout) -> PeerSet:
     return absent if is_reduced else NO_PEERS
 
 
-def lacks_margin(layout: Layout, server: int) -> bool:
+def lacks_redundancy(layout: Layout, server: int) -> bool:
     """Return whether `server` has no share but needs one, or is the only one that has a share."""
     required = find_required_servers(layout)
     return server in required or (bool(required) and len(layout.repairers) == 1)
@@ -42,7 +42,7 @@ def count_tolerated_holders(layout: Layout, cell: Cell) -> int:
 
 
 def count_required_holders(layout: Layout, cell: Cell) -> int:
-    """Return how many holders must store their fragment for a vote to have its margin."""
+    """Return how many holders must store their fragment for a vote to have full redundancy."""
     count = cell.slice_count + count_tolerated_holders(layout, cell)
     return min(count, cell.required_fragment_count)
 

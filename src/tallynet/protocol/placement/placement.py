@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Member, Settings
-from tallynet.protocol.records.registry import Registry, compute_share
+from tallynet.protocol.records.registry import Registry, compute_fraction
 
 DEFAULT_UPLINK_KBPS = 1_000
 # Faster links are all treated alike, since a measurement cannot tell them apart.
@@ -114,7 +114,7 @@ class Placement:
         self.minimum_holder_count = self.cell_holder_count - self.cell_holder_count // 24
         self.slice_count = min(self._count_slices(ranks[self._by_rank]), settings.probe_count)
 
-        self.high_bandwidth_count = compute_share(self.cell_holder_count, HIGH_BANDWIDTH_PERCENT)
+        self.high_bandwidth_count = compute_fraction(self.cell_holder_count, HIGH_BANDWIDTH_PERCENT)
         # The last high-bandwidth holders of a large cell lead in turn, and neither merge nor relay.
         self.leader_count = self.high_bandwidth_count // 12
 
@@ -250,7 +250,7 @@ def _sort_stably(keys: NDArray[np.integer[Any]]) -> NDArray[np.intp]:
 
 
 def _count_holder_candidates(inbound_count: int, fast_count: int) -> int:
-    minimum = max(SMALL_NETWORK_PEER_COUNT, compute_share(inbound_count, MINIMUM_HOLDER_PERCENT))
+    minimum = max(SMALL_NETWORK_PEER_COUNT, compute_fraction(inbound_count, MINIMUM_HOLDER_PERCENT))
     return max(1, min(minimum, inbound_count), fast_count)
 
 

@@ -20,16 +20,16 @@ LARGE_RING_DEPTH = 8
 # Where servers are scarce, the tolerated loss is at most this share of them.
 MAX_SERVER_LOSS_PERCENT = 75
 # So many servers store all vote ids of a summed or expired height.
-ARCHIVIST_COUNT = 16
+VOTE_ID_REPLICA_COUNT = 16
 
 
-def iterate_archivists(current: Layout, height: int) -> Iterator[int]:
-    return islice(current.iterate_repairers(height, 0, 0), ARCHIVIST_COUNT)
+def iterate_vote_id_replicas(current: Layout, height: int) -> Iterator[int]:
+    return islice(current.iterate_repairers(height, 0, 0), VOTE_ID_REPLICA_COUNT)
 
 
 def iterate_past_repairers(current: Layout, height: int, cell: Cell) -> Iterator[int]:
     """Yield the peers that can have fragments of `cell` of `height` from any earlier repair."""
-    yield from iterate_archivists(current, height)
+    yield from iterate_vote_id_replicas(current, height)
     if len(current.repairers) > SMALL_RING_SIZE:
         indices = range(MAXIMUM_FRAGMENT_COUNT)
         rings = [current.iterate_repairers(height, cell.index, index) for index in indices]

@@ -26,9 +26,9 @@ class CellEntry(Struct, frozen=True, array_like=True):
 
     admissions: Admissions
     is_close: bool = False
-    # Those without a receipt for a vote that has too few for its margin. Most are only late.
+    # Those without a receipt for a vote that has too few for full redundancy. Most are only late.
     lacking_holders: PeerSet = NO_PEERS
-    is_partial: bool = False  # the margin needs some of them that the leader does not reach
+    is_partial: bool = False  # the redundancy needs some of them that the leader does not reach
 
 
 class CellState:

@@ -6,7 +6,7 @@ from functools import cached_property, lru_cache
 from typing import Any
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import compute_share as compute_share
+from tallynet.consensus.quorum import compute_fraction as compute_fraction
 from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
@@ -135,12 +135,12 @@ class Registry:
 
     def compute_quorum(self, settings: Settings) -> int:
         """Return how many votes a final round needs."""
-        return compute_share(len(self.members), settings.quorum_percent)
+        return compute_fraction(len(self.members), settings.quorum_percent)
 
     def compute_target(self, settings: Settings) -> int:
         """Return how many votes a round stays open for. It is at least the quorum."""
         voter_count = len(self.members) - len(self.non_voting)
-        target = compute_share(voter_count, settings.target_participation_percent)
+        target = compute_fraction(voter_count, settings.target_participation_percent)
         return max(target, self.compute_quorum(settings))
 
     def compute_decision_quorum(self, settings: Settings) -> int:
@@ -163,7 +163,7 @@ class Registry:
             verb = "has" if vote_count == 1 else "have"
             return f"{vote_count:,} of {peers} {verb} voted; the quorum is {quorum:,}"
         for cohort, indices in self.cohorts.items() if settings.cohort_minimum_percent else ():
-            minimum = compute_share(len(indices), settings.cohort_minimum_percent)
+            minimum = compute_fraction(len(indices), settings.cohort_minimum_percent)
             if (vote_count := count_cohort_votes(cohort)) < minimum:
                 votes = format_count(vote_count, "vote")
                 return f"cohort {cohort!r} has {votes}; its minimum is {minimum:,}"

@@ -16,7 +16,7 @@ import math
 from functools import partial
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import AcceptorStatus, compute_share, count_required_confirmations
+from tallynet.consensus.quorum import AcceptorStatus, compute_fraction, count_required_confirmations
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.recent_removals import count_recent_removals
 from tallynet.protocol.chain.round_records import store_final_time
@@ -178,7 +178,7 @@ class Finality:
         peer_count = member_count + removals.silent_count
         # The removals since the `Final` were judged by the quorum of the next round.
         percent = max(self._settings.quorum_percent, self._history.epoch.settings.quorum_percent)
-        maximum_count = compute_share(member_count, percent)
+        maximum_count = compute_fraction(member_count, percent)
         if removals.has_later_joins and 2 * maximum_count == peer_count:
             maximum_count = member_count
         return count_required_confirmations(peer_count, len(registry.acceptors), maximum_count)

@@ -1,7 +1,7 @@
 """An acceptor's checks of a decision's `PhoneChanges`. They depend only on the chain."""
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.consensus.quorum import compute_share
+from tallynet.consensus.quorum import compute_fraction
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.records.decision import Decision, Final
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -27,6 +27,6 @@ def check_phone_changes(epoch: Epoch, decision: Decision) -> None:
         raise RemoteProtocolError(f"round {epoch.round_number} is too early to expire a phone")
     if not expired <= registry.phones - outcome.participants:
         raise RemoteProtocolError("the decision expires a participant, or a peer that is no phone")
-    quorum = compute_share(len(registry.members) - len(expired), settings.quorum_percent)
+    quorum = compute_fraction(len(registry.members) - len(expired), settings.quorum_percent)
     if 2 * max(quorum, len(registry.acceptors)) <= len(registry.members):
         raise RemoteProtocolError(f"without {len(expired)} phones, a minority would be a quorum")

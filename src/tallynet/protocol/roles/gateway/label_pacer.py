@@ -13,7 +13,7 @@ from tallynet.protocol.placement.placement import estimate_upload_seconds, has_l
 from tallynet.protocol.roles.gateway.answers import RefusalError
 
 MAX_QUEUE_SECONDS = 0.5  # before an answer
-UPLINK_SHARE = 0.75  # the rest is for the headers of packets, and for the messages to peers
+UPLINK_FRACTION = 0.75  # the rest is for the headers of packets, and for the messages to peers
 
 
 class LabelPacer:
@@ -36,6 +36,6 @@ class LabelPacer:
         if (delay := self._idle_time - now) > MAX_QUEUE_SECONDS:
             message = f"labels for other phones fill the uplink of {member.uplink_kbps} kbit/s"
             return RefusalError("overloaded", message, math.ceil(delay - MAX_QUEUE_SECONDS))
-        seconds = estimate_upload_seconds(member, byte_count) / UPLINK_SHARE
+        seconds = estimate_upload_seconds(member, byte_count) / UPLINK_FRACTION
         self._idle_time = max(now, self._idle_time) + seconds
         return None

@@ -87,7 +87,7 @@ class Holder:
 
     @property
     def has_all_votes(self) -> bool:
-        """Whether the log is closed, and no vote's margin needs a fragment that is not here."""
+        """Whether the log is closed, and no vote's redundancy needs a fragment that is not here."""
         state = self._states.compute_state(self._acceptor.state.log.entries)
         return state.is_closed and not self._lacks_fragments()
 

@@ -63,7 +63,7 @@ from tallynet.protocol.services.voter_leases import VoterLeases
 
 # The batch interval is that of a cell of this size. A smaller one may send as many frames a second.
 FULL_HOLDER_COUNT = 96
-MIN_BATCH_INTERVAL_SHARE = 1 / 4  # each batch also costs every holder an fsync
+MIN_BATCH_INTERVAL_FRACTION = 1 / 4  # each batch also costs every holder an fsync
 
 
 class CellLeader:
@@ -152,7 +152,7 @@ class CellLeader:
     def _phone_batch_interval_seconds(self) -> float:
         """A phone stays awake, and keeps its connection, for two batches."""
         holders, members = self._cell.holders, self._epoch.registry.members
-        share = min(1, max(MIN_BATCH_INTERVAL_SHARE, len(holders) / FULL_HOLDER_COUNT))
+        share = min(1, max(MIN_BATCH_INTERVAL_FRACTION, len(holders) / FULL_HOLDER_COUNT))
         is_thin = any(has_low_bandwidth(members[holder]) for holder in holders)
         return self._timing.batch_interval_seconds * (1 if is_thin else share)
 

@@ -92,8 +92,8 @@ class CellReplicator:
         leader.append_entry(encoded_entry)
         voters = PeerSet.from_indices(entry.admissions)
         entry_hash = compute_entry_hash(encoded_entry)
-        margin = (entry.lacking_holders, entry.is_partial)
-        fields = (leader.ballot, start, voters, entry.is_close, entry_hash, *margin)
+        redundancy = (entry.lacking_holders, entry.is_partial)
+        fields = (leader.ballot, start, voters, entry.is_close, entry_hash, *redundancy)
         for holder in self._cell.holders:  # fastest first
             if not self._detector.watch_peer(holder):
                 continue

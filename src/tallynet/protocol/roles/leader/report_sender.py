@@ -9,7 +9,7 @@ from tallynet.protocol.environment.detector import MAX_BACKUP_PROPOSER_COUNT, Fa
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.reports import CellReport
-from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.records.registry import compute_fraction
 from tallynet.protocol.services.routing.router import Router
 
 
@@ -35,7 +35,7 @@ class ReportSender:
         self._detector = detector
         self._router = router
         self._has_proposal = has_proposal
-        quorum = compute_share(acceptor_count, quorum_percent)
+        quorum = compute_fraction(acceptor_count, quorum_percent)
         self._max_unreachable_count = acceptor_count - quorum
         self._request = PendingRequest(detector)
         self.has_refusal = False  # whether a proposer has found no quorum at this height

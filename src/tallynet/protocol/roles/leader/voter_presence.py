@@ -19,7 +19,7 @@ from tallynet.protocol.services.voter_leases import VoterLeases
 
 RETURNING_GROUP_PERCENT = 1
 # Leases are requested once a cell has this share of the quorum: at 50% of its votes, by default.
-LEASE_QUORUM_SHARE = 5 / 6
+LEASE_QUORUM_FRACTION = 5 / 6
 
 
 class VoterPresence:
@@ -98,7 +98,7 @@ class VoterPresence:
         """In a long round, the seconds that they save are not worth the phones' traffic."""
         voted_percent = 100 - 100 * len(missing) / max(1, len(self.acceptors))
         is_young = not self._timing.is_long_wait(self._clock.now - voting_time)
-        if is_young and voted_percent >= LEASE_QUORUM_SHARE * self._settings.quorum_percent:
+        if is_young and voted_percent >= LEASE_QUORUM_FRACTION * self._settings.quorum_percent:
             pending = PeerSet.from_indices(list_pending()) & self.acceptors
             self._leases.request_leases(missing | pending)
 

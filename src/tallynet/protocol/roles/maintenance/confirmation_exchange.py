@@ -27,7 +27,7 @@ from tallynet.protocol.records.confirmations import EMPTY_STATE, ConfirmationSta
 from tallynet.protocol.replication.finality import Finality
 
 # New confirmations are collected for this share of the time that the phase has lasted.
-BATCH_DELAY_SHARE = 0.25
+BATCH_DELAY_FRACTION = 0.25
 
 
 @dataclass(slots=True)
@@ -115,7 +115,7 @@ class ConfirmationExchange:
             return
         delay = repeat_delay = self._compute_repeat_delay()
         if state | (expected := parent.state | parent.sent_state) != expected:
-            delay = max(MIN_BATCH_DELAY_SECONDS, BATCH_DELAY_SHARE * (now - self._phase_time))
+            delay = max(MIN_BATCH_DELAY_SECONDS, BATCH_DELAY_FRACTION * (now - self._phase_time))
             delay = min(delay, self._timing.batch_interval_seconds)
         if self._clock.check_deadline(parent.send_time + delay):
             parent.sent_state, parent.send_time = state, now

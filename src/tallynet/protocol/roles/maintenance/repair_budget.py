@@ -12,7 +12,7 @@ from tallynet.protocol.environment.environment import Environment
 TRANSFER_BYTES = 16_000  # about this much of the labels is requested at a time
 TRANSFER_TIME_PERCENT = 25
 MIN_POLL_INTERVAL_SECONDS = 0.02
-POLL_INTERVAL_SHARE = 0.25  # of the transfer's age, which it overstates by at most that much
+POLL_INTERVAL_FRACTION = 0.25  # of the transfer's age, which it overstates by at most that much
 
 
 class RepairBudget:
@@ -40,7 +40,7 @@ class RepairBudget:
         """Begin a transfer unless one is in progress, and schedule a check of its result."""
         now = self._clock.now
         self._start_time = min(self._start_time, now)
-        interval = POLL_INTERVAL_SHARE * (now - self._start_time)
+        interval = POLL_INTERVAL_FRACTION * (now - self._start_time)
         self._clock.schedule_check(now + max(MIN_POLL_INTERVAL_SECONDS, interval))
         self._clock.schedule_tick()
 

@@ -1,4 +1,4 @@
-"""A few of today's servers, the *archivists*, store the vote ids of a summed or expired batch."""
+"""A few servers, the *vote id replicas*, store the vote ids of a summed or expired batch."""
 
 import math
 from collections.abc import Iterator
@@ -14,7 +14,7 @@ from tallynet.protocol.chain.vote_ids import (
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.repairers import ARCHIVIST_COUNT, iterate_archivists
+from tallynet.protocol.placement.repairers import VOTE_ID_REPLICA_COUNT, iterate_vote_id_replicas
 from tallynet.protocol.roles.maintenance.repair_backfill import Backfill
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.vote_store import VoteStore
@@ -42,7 +42,7 @@ class VoteIdRepair(Backfill):
     def find_reported_round(self) -> int | None:
         """Omit the fetch that follows each sum: the holders keep their closed sets meanwhile.
 
-        With fast rounds, some archivist would otherwise always report a round.
+        With fast rounds, some vote id replica would otherwise always report a round.
         """
         if self._clock.now < self._report_time:
             return min(self.list_blocked_rounds(), default=None)
@@ -65,7 +65,7 @@ class VoteIdRepair(Backfill):
         self._repairers = current
         if current - previous:  # a server that was absent may have what the others lack
             self.restart_searches(includes_lost=True)
-        had_all_rounds = self._index in previous and len(previous) <= ARCHIVIST_COUNT
+        had_all_rounds = self._index in previous and len(previous) <= VOTE_ID_REPLICA_COUNT
         if current != previous and not had_all_rounds:
             self._cursor, self._report_time = 1, -math.inf
 
@@ -126,7 +126,7 @@ class VoteIdRepair(Backfill):
         batches = ledger.summed_batches + (ledger.batches if is_expired else ())
         batches = tuple(batch for batch in batches if not batch.is_recovered)
         for batch in batches:
-            if batch.height not in complete and self._index in iterate_archivists(
+            if batch.height not in complete and self._index in iterate_vote_id_replicas(
                 history.epoch.layout, batch.height
             ):
                 stored = read_vote_ids(self._disk, batch.height)

@@ -1,4 +1,4 @@
-"""The rounds that have their margin only if an unreachable server still has its disk.
+"""The rounds that have full redundancy only if an unreachable server still has its disk.
 
 No peer can tell whether the disk of a stopped server has been replaced. A server notices those
 whose connections fail, and the root of the heartbeats notices all. Only the status depends on this.

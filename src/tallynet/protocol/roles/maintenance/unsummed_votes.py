@@ -1,4 +1,4 @@
-"""Which rounds have votes that are in no recorded sum, and may lack their margin.
+"""Which rounds have votes that are in no recorded sum, and may lack full redundancy.
 
 No peer copies a vote. Such a round is *missing* until a fold has replaced its votes. A final round
 is folded anyway. For the open one, this server asks for a renewal: a `Checkpoint` that lists the
@@ -11,7 +11,7 @@ import math
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.placement.vote_margin import HolderSets, VoteMargin
+from tallynet.protocol.placement.vote_redundancy import HolderSets, VoteRedundancy
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.freshness import Freshness
 
@@ -27,8 +27,8 @@ class UnsummedVotes:
         self._final_cells: dict[int, dict[int, PeerSet]] = {}  # by final round, then by height
         self._examined_height = 0  # at which the next four fields are valid
         self._rounds: dict[int, dict[int, PeerSet]] = {}  # the same, with the open round
-        self._margin: VoteMargin | None = None
-        self._weak_heights: dict[int, bool] = {}  # whether the chain shows a lack of margin
+        self._redundancy: VoteRedundancy | None = None
+        self._weak_heights: dict[int, bool] = {}  # whether the chain shows a lack of redundancy
         self._renewal_height = 0  # of the open round's last renewal
         self._wait = (0, math.inf)  # a height, and since when it has needed a renewal
 
@@ -77,7 +77,7 @@ class UnsummedVotes:
         return False
 
     def find_essential_holders(self, silent: PeerSet) -> tuple[int, PeerSet] | None:
-        """Return the first round that has its margin only with some of `silent`, and those."""
+        """Return the first round that has full redundancy only with some of `silent`, and those."""
         epoch = self._history.epoch
         heights = [
             (number, self._get_listed_holders(number, height))
@@ -87,7 +87,7 @@ class UnsummedVotes:
         # Any cell of the current height may have votes.
         for number, stored in (*heights, (epoch.round_number, self._get_holders(epoch.height))):
             cells = {index: peers for index, peers in stored.cells.items() if peers & silent}
-            holders = self._get_margin().find_weak_cell(stored._replace(cells=cells), silent)
+            holders = self._get_redundancy().find_weak_cell(stored._replace(cells=cells), silent)
             if holders is not None:
                 return number, holders & silent
         return None
@@ -102,16 +102,18 @@ class UnsummedVotes:
     def _is_degraded(self, round_number: int, height: int) -> bool:
         if height not in self._weak_heights:
             stored = self._get_listed_holders(round_number, height)
-            self._weak_heights[height] = self._get_margin().find_weak_cell(stored) is not None
+            self._weak_heights[height] = self._get_redundancy().find_weak_cell(stored) is not None
         if self._weak_heights[height] or height > self._freshness.degraded_height:
             return self._weak_heights[height]
         cells = self._get_listed_holders(round_number, height).cells
         return any(self._index in holders for holders in cells.values())
 
-    def _get_margin(self) -> VoteMargin:
-        if self._margin is None:
-            self._margin = VoteMargin(self._history.epoch.layout, self._history.recently_reachable)
-        return self._margin
+    def _get_redundancy(self) -> VoteRedundancy:
+        if self._redundancy is None:
+            self._redundancy = VoteRedundancy(
+                self._history.epoch.layout, self._history.recently_reachable
+            )
+        return self._redundancy
 
     def _get_holders(self, height: int) -> HolderSets:
         if height not in self._holders:
@@ -133,7 +135,7 @@ class UnsummedVotes:
         if self._examined_height == epoch.height:
             return self._rounds
         self._holders.pop(self._examined_height, None)  # it is decided now
-        self._examined_height, self._margin, self._weak_heights = epoch.height, None, {}
+        self._examined_height, self._redundancy, self._weak_heights = epoch.height, None, {}
         self._final_cells = {
             number: self._final_cells.get(number) or self._list_batch_cells(number)
             for number in history.list_unstored_rounds()

@@ -20,7 +20,7 @@ class FoldPolicy:
         return bool(self._epoch.ledger.batches) and (self._is_large or self.is_urgent(unreachable))
 
     def is_urgent(self, unreachable: PeerSet) -> bool:
-        """Return whether a batch may lack its margin, or a leaving server waits for the sum."""
+        """Whether a batch may lack full redundancy, or a leaving server waits for the sum."""
         epoch = self._epoch
         if epoch.ledger.has_recovered_batch or epoch.layout.leaving:
             return True

@@ -30,7 +30,7 @@ from tallynet.protocol.records.decision import (
     decode_proposal,
     encode_proposal,
 )
-from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.records.registry import compute_fraction
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.replication.ballots import Ballots
@@ -124,7 +124,7 @@ class Proposer:
         self._ballots = Ballots(environment, random, self._timing.retry_delay_seconds)
         self._request_time = -math.inf  # of the last broadcast
         self._is_blocked = False
-        self._mass_count = compute_share(len(self._epoch.registry.acceptors), MASS_FAULT_PERCENT)
+        self._mass_count = compute_fraction(len(self._epoch.registry.acceptors), MASS_FAULT_PERCENT)
         self._shared_suspicions = NO_PEERS  # with any broadcast so far
         self._refuted = NO_PEERS  # those that have answered while the cells reported them as lost
         self._has_quorum = True  # according to the cells' reports, at the last check

@@ -12,9 +12,9 @@ from collections import deque
 MIN_WINDOW_SECONDS = 10.0  # above the longest interval between two reports of a forwarder
 MIN_WINDOW_VOTE_COUNT = 4
 # The estimate moves only by more than this share of the remaining time; its error is larger.
-MIN_CHANGE_SHARE = 1 / 8
+MIN_CHANGE_FRACTION = 1 / 8
 # The minimum time between two samples, as a share of the observed time. It bounds their number.
-SAMPLE_INTERVAL_SHARE = 1 / 64
+SAMPLE_INTERVAL_FRACTION = 1 / 64
 
 
 class QuorumEstimator:
@@ -30,7 +30,7 @@ class QuorumEstimator:
         """Update `estimated_time`. It changes only with `vote_count`, so it causes no message."""
         self._start_time = min(self._start_time, now)
         samples, observed_seconds = self._samples, now - self._start_time
-        if not samples or now > samples[-1][0] + SAMPLE_INTERVAL_SHARE * observed_seconds:
+        if not samples or now > samples[-1][0] + SAMPLE_INTERVAL_FRACTION * observed_seconds:
             samples.append((now, vote_count))
         while len(samples) > 1 and samples[1][0] <= now - observed_seconds / 2:
             samples.popleft()
@@ -39,7 +39,7 @@ class QuorumEstimator:
         self._vote_count, previous = vote_count, self.estimated_time
         if (seconds := self._estimate_remaining_seconds(now)) is None:
             self.estimated_time = None
-        elif previous is None or abs(now + seconds - previous) > MIN_CHANGE_SHARE * seconds:
+        elif previous is None or abs(now + seconds - previous) > MIN_CHANGE_FRACTION * seconds:
             self.estimated_time = float(math.ceil(now + seconds))
 
     def _estimate_remaining_seconds(self, now: float) -> float | None:

@@ -1,7 +1,7 @@
 """The servers that answer polls, but count in full only after the next decision.
 
-Such a server has returned to a layout that needs it for its margin, has a new disk, or knows of
-votes that only a fold protects. While one counts as wiped, moved servers do too.
+Such a server has returned to a layout that needs it for full redundancy, has a new disk, or knows
+of votes that only a fold protects. While one counts as wiped, moved servers do too.
 """
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet

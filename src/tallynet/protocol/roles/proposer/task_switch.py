@@ -8,7 +8,7 @@ from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.records.handover import TaskEvidence
-from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.records.registry import compute_fraction
 
 
 class TaskSwitch:
@@ -60,7 +60,7 @@ class TaskSwitch:
                     f"{len(voters):,} of {peer_count:,} voters are ready; the quorum is {quorum:,}"
                 )
             for cohort, indices in registry.cohorts.items():
-                minimum = compute_share(len(indices), settings.cohort_minimum_percent)
+                minimum = compute_fraction(len(indices), settings.cohort_minimum_percent)
                 if (count := len(voters & indices)) < minimum:
                     return f"cohort {cohort!r} has {count:,} ready voters; it needs {minimum:,}"
         return ""

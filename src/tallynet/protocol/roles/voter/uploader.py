@@ -12,7 +12,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
-    Share,
+    DispersalSplit,
     Upload,
     UploadRequest,
 )
@@ -199,8 +199,12 @@ class Uploader:
             copy = self._encode_upload(pair[1], full_upload, vector)
             seconds = estimate_upload_seconds(self._member, copy.byte_count)
             lead = round(1000 * min(seconds, self._timing.job_timeout_seconds))
-            self._outbox.send_message(delegate, replace(upload, share=Share(pair[1], True, lead)))
-            self._outbox.send_message(pair[1], replace(copy, share=Share(delegate, False, lead)))
+            self._outbox.send_message(
+                delegate, replace(upload, split=DispersalSplit(pair[1], True, lead))
+            )
+            self._outbox.send_message(
+                pair[1], replace(copy, split=DispersalSplit(delegate, False, lead))
+            )
         else:
             self._outbox.send_message(delegate, upload)
         for peer in pair:

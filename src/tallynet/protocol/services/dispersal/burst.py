@@ -10,7 +10,7 @@ from collections import deque
 
 from tallynet.protocol.environment.environment import Environment
 
-# It goes on while this share of the cell's votes has arrived within half of the burst window.
+# It goes on while this fraction of the cell's votes has arrived within half of the burst window.
 RECENT_VOTE_PERCENT = 8
 MIN_RECENT_VOTE_COUNT = 8
 

@@ -25,16 +25,16 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
+    DispersalSplit,
     Fragment,
     OffloadedVote,
-    Share,
     Upload,
     UploadBase,
     UploadRequest,
 )
 from tallynet.protocol.messages.gateway import PhoneUpload
 from tallynet.protocol.placement.delegation import (
-    count_first_share,
+    count_first_fragments,
     get_delegates,
     is_replicated,
     is_worth_batching,
@@ -50,8 +50,8 @@ from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
 
-# A delegate waits this share of its hedge timeout, about one round trip, for its partner to start.
-TAKEOVER_TIMEOUT_SHARE = 1 / 3
+# A delegate waits this fraction of its hedge timeout, about a round trip, for its partner to start.
+TAKEOVER_TIMEOUT_FRACTION = 1 / 3
 VOTE_QUOTA = 1  # the votes that a delegate disperses itself before it offloads any
 
 
@@ -161,7 +161,7 @@ class Disperser:
         vote_id: VoteId,
         slices: list[bytes],
         vector: Vector | None = None,
-        share: Share | None = None,
+        split: DispersalSplit | None = None,
         fragments: list[bytes] | None = None,
     ) -> None:
         """With `fragments`, it is one of a gateway's batch, which the next check sends together."""
@@ -171,11 +171,11 @@ class Disperser:
         if voter != self._index:  # its own vote is on its disk, and has not been checked
             self._on_vote(voter, vote_id, fragments)
         dispersal = self._dispersals[voter] = Dispersal(
-            voter, vote_id, fragments, is_late=share is not None
+            voter, vote_id, fragments, is_late=split is not None
         )
         self._expected_voters.discard(voter)
-        if share is not None:
-            self._start_share(dispersal, share)
+        if split is not None:
+            self._start_split(dispersal, split)
         elif vector is not None and (helper := self._select_helper(dispersal)) is not None:
             self._offload_vote(dispersal, vector, helper)
         else:
@@ -190,9 +190,9 @@ class Disperser:
     def handle_upload(self, sender: int, upload: Upload) -> None:
         if (previous := self._dispersals.get(sender)) is not None and self._is_queued(previous):
             return  # this bounds the queue; the leader asks for a vote that does not arrive
-        holders, share = self._cell.rule.members, upload.share
-        if share is not None and not (share.partner in holders and self._index in holders):
-            raise RemoteProtocolError(f"{share} does not fit cell {self._cell.index}")
+        holders, split = self._cell.rule.members, upload.split
+        if split is not None and not (split.partner in holders and self._index in holders):
+            raise RemoteProtocolError(f"{split} does not fit cell {self._cell.index}")
         if len(upload.slices) not in (1, self._cell.slice_count):
             raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
         slices, vector = upload.slices, None
@@ -205,7 +205,7 @@ class Disperser:
                 self._bases.add_base(route, self._epoch.height, upload.vote_id, vector)
             if upload.base_id or len(slices) != self._cell.slice_count:
                 slices = self._codec.encode_slices(vector, self._cell.slice_count)
-        self.disperse_vote(sender, upload.vote_id, slices, vector, share)
+        self.disperse_vote(sender, upload.vote_id, slices, vector, split)
 
     def handle_base(self, sender: int, base: UploadBase) -> None:
         if not uses_bases(self._epoch.registry.members[sender], self._cell):
@@ -317,19 +317,19 @@ class Disperser:
         for dispersal in batch:
             self._queue_fragments(dispersal, range(len(self._cell.holders)))
 
-    def _start_share(self, dispersal: Dispersal, share: Share) -> None:
+    def _start_split(self, dispersal: Dispersal, split: DispersalSplit) -> None:
         """Send the partner's own fragment first: it shows that this peer sends its share."""
-        holders, lead_seconds = self._cell.holders, share.lead_milliseconds / 1000
-        pair = (self._index, share.partner) if share.is_first else (share.partner, self._index)
+        holders, lead_seconds = self._cell.holders, split.lead_milliseconds / 1000
+        pair = (self._index, split.partner) if split.is_first else (split.partner, self._index)
         placement = self._epoch.layout.placement
-        count = count_first_share(placement, pair, dispersal.fragments, lead_seconds)
-        own_indices = range(count) if share.is_first else range(count, len(holders))
+        count = count_first_fragments(placement, pair, dispersal.fragments, lead_seconds)
+        own_indices = range(count) if split.is_first else range(count, len(holders))
         indices = dict.fromkeys([*map(holders.index, pair), *own_indices])
         self._queue_fragments(dispersal, indices.keys())
         dispersal.unsent_indices = set(range(len(holders))).difference(indices)
-        delay = TAKEOVER_TIMEOUT_SHARE * self._detector.hedge_timeout_seconds
-        time = self._clock.now + delay + share.is_first * lead_seconds
-        self._takeovers.append(_Takeover(time, share.partner, dispersal))
+        delay = TAKEOVER_TIMEOUT_FRACTION * self._detector.hedge_timeout_seconds
+        time = self._clock.now + delay + split.is_first * lead_seconds
+        self._takeovers.append(_Takeover(time, split.partner, dispersal))
 
     def _select_helper(self, dispersal: Dispersal) -> int | None:
         """Return a slower holder, if this peer has sent its quota and the voting will last."""

@@ -23,9 +23,9 @@ BURST_SECONDS = 0.25
 # fragments must not queue for longer than one. Nor must a backlog, or the voters would take their
 # delegate's late pongs for a failure, and upload again. A short burst costs more wake-ups.
 SHORT_BURST_SECONDS = 0.05
-# The share of the rate for messages. The rest is for the headers of further segments, and for the
-# acknowledgements and receipts of the fragments that arrive meanwhile.
-UPLINK_SHARE = 0.88
+# The fraction of the rate for messages. The rest is for the headers of further segments, and for
+# the acknowledgements and receipts of the fragments that arrive meanwhile.
+UPLINK_FRACTION = 0.88
 # A connection sends only this much at once. TCP paces the rest of a longer fragment by itself.
 INITIAL_WINDOW_BYTES = 14_600
 # The queue for a holder grows with the voters. A message ends with the fragment that reaches this.
@@ -130,9 +130,9 @@ class FragmentSender:
         # Left to TCP, the fragments would delay a thin uplink's receipts and pongs by minutes.
         is_thin = has_low_bandwidth(self._member)
         if probe is not None and 0 < probe.kbps < LOW_BANDWIDTH_KBPS:
-            kbps, is_thin = probe.kbps / UPLINK_SHARE, True  # it is the rate of the messages
+            kbps, is_thin = probe.kbps / UPLINK_FRACTION, True  # it is the rate of the messages
         # A measurement of `MAX_KBPS` is only a lower bound.
-        seconds_per_byte = 0 if kbps in (0, MAX_KBPS) else 8 / 1000 / UPLINK_SHARE / kbps
+        seconds_per_byte = 0 if kbps in (0, MAX_KBPS) else 8 / 1000 / UPLINK_FRACTION / kbps
         max_bytes = INITIAL_WINDOW_BYTES if seconds_per_byte else MAX_MESSAGE_BYTES
         burst_seconds = SHORT_BURST_SECONDS
         if self._idle_time <= now and is_worth_batching(

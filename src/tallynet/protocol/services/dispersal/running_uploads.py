@@ -28,7 +28,7 @@ class RunningUploads:
         cell = epoch.layout.get_cell(voter)
         if cell is None or self._index not in cell.rule.members or voter in epoch.ledger.voters:
             return None
-        if upload.share or voter == self._index or len(upload.slices) not in (1, cell.slice_count):
+        if upload.split or voter == self._index or len(upload.slices) not in (1, cell.slice_count):
             return None
         return replace(upload, height=epoch.height)
 

@@ -24,7 +24,7 @@ from tallynet.protocol.genesis import Member, Removal, Settings
 from tallynet.protocol.messages.membership import Verdict
 from tallynet.protocol.placement.placement import count_required_fragments
 from tallynet.protocol.records.handover import HandoverEvidence, format_ranges
-from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.records.registry import compute_fraction
 from tallynet.protocol.services.membership.requested_batches import RequestedBatch
 
 CONFIRMATION_COMMAND = "`tallynet membership revoke --confirm-loss`"
@@ -306,7 +306,7 @@ class RemovalPolicy:
         has_intermittent_peers, removed_count, _, expired_count = self._recent_removals
         earlier_count = removed_count + expired_count
         remaining_count = len(self._registry.indices - peers)
-        quorum = compute_share(remaining_count, self._settings.quorum_percent)
+        quorum = compute_fraction(remaining_count, self._settings.quorum_percent)
         total_count = remaining_count + len(silent) + earlier_count
         if not has_intermittent_peers or 2 * max(quorum, reachable_count) > total_count:
             return ""

@@ -15,7 +15,7 @@ from tallynet.protocol.services.routing.broadcast import Broadcast
 PARTIAL_REPLY_DELAY_SECONDS = 0.04
 # The same, once half of its subtree has accepted. All subtrees advance alike, so a quorum is near.
 QUORUM_REPLY_DELAY_SECONDS = 0.008
-POLL_REPLY_DELAY_SHARE = 0.5  # of the time that a Prepare has taken so far, if that is longer
+POLL_REPLY_DELAY_FRACTION = 0.5  # of the time that a Prepare has taken so far, if that is longer
 
 
 class RelayReplies:
@@ -37,7 +37,7 @@ class RelayReplies:
         else:
             # A poll can wait for many handshakes, and each partial reply repeats the earlier ones.
             age = self._clock.now - broadcast.start_time
-            delay = min(age * POLL_REPLY_DELAY_SHARE, self._timing.poll_interval_seconds)
+            delay = min(age * POLL_REPLY_DELAY_FRACTION, self._timing.poll_interval_seconds)
             self._schedule_reply(broadcast, max(delay, PARTIAL_REPLY_DELAY_SECONDS))
 
     def handle_partial_request(self, broadcast: Broadcast) -> None:

@@ -18,7 +18,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import MIN_BATCH_DELAY_SECONDS
 from tallynet.protocol.messages.reports import CellReport, CloseRequest, InputLost, RouteRefused
-from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.records.registry import compute_fraction
 from tallynet.protocol.services.routing.cell_reports import merge_reports
 from tallynet.protocol.services.routing.router import Router
 
@@ -82,7 +82,11 @@ class ReportForwarder:
             merged.change_time, merged.has_unsent_change = now, True
         # The proposer acts at the quorum and at the target, which the groups reach together.
         for percent in (self._settings.quorum_percent, self._settings.target_participation_percent):
-            if len(old.admitted) < self._compute_voter_share(key[0], percent) <= len(new.admitted):
+            if (
+                len(old.admitted)
+                < self._compute_voter_fraction(key[0], percent)
+                <= len(new.admitted)
+            ):
                 merged.has_unsent_change = True
         merged.state, merged.expiry = new, now + self._timing.demand_lease_seconds
         unsent = merged.unsent
@@ -153,10 +157,10 @@ class ReportForwarder:
     def _get_node(self, level: int, cells: PeerSet) -> _Node:
         return level, self._router.get_group(level, cells.get_lowest())
 
-    def _compute_voter_share(self, node: _Node, percent: int) -> int:
+    def _compute_voter_fraction(self, node: _Node, percent: int) -> int:
         """Cells have equal numbers of voters, to within two."""
         voter_count = len(self._layout.ranked) * len(node[1]) // len(self._layout.cells)
-        return compute_share(voter_count, percent)
+        return compute_fraction(voter_count, percent)
 
     def _compute_progress_interval(self, node: _Node) -> float:
         (level, group), router, timing = node, self._router, self._timing

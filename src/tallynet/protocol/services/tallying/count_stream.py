@@ -40,7 +40,7 @@ MIN_VOTE_COUNT = 4
 # Fewer votes compress too badly to be worth a message of their own.
 MIN_CUT_DISTANCE = 2 * MIN_VOTE_COUNT
 MAX_CUT_COUNT = 32  # of a cell's log
-# Until the voting is ending, an increment has at least this share of the cell's voters.
+# Until the voting is ending, an increment has at least this fraction of the cell's voters.
 EARLY_INCREMENT_PERCENT = 25
 # A message is one step of the work queue, and its consumer keeps it until the close. So a count of
 # more steps is not streamed: its memory would grow with the votes, and not with the tally.

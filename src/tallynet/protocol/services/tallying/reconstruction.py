@@ -35,7 +35,7 @@ from tallynet.protocol.placement.delegation import (
 )
 from tallynet.protocol.placement.layout import Cell, rotate_items
 from tallynet.protocol.records.cell_log import VoteId
-from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.records.registry import compute_fraction
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.envelope import split_envelope
@@ -310,7 +310,7 @@ class FragmentReconstruction:
     def _handle_failure(self, rebuild: Rebuild) -> None:
         """Call it while no source is left. The proposer aborts if no holder returns."""
         answered = rebuild.search.answered
-        quorum = compute_share(len(rebuild.cell.holders), MINIMUM_QUORUM_PERCENT)
+        quorum = compute_fraction(len(rebuild.cell.holders), MINIMUM_QUORUM_PERCENT)
         rebuild.has_reached_quorum = len(answered & rebuild.cell.rule.members) >= quorum
         is_voter_unheard = self._is_outbound_source(rebuild.voter) and rebuild.voter not in answered
         if is_voter_unheard:

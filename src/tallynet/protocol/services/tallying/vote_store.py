@@ -93,7 +93,7 @@ class VoteStore:
 
     @property
     def _is_archived(self) -> bool:
-        """Whether archivists store the vote ids of this height."""
+        """Whether vote id replicas store the vote ids of this height."""
         history, number = self._history, self.epoch.round_number
         return number < history.first_retained_round or history.is_summed(number, self.epoch.height)
 

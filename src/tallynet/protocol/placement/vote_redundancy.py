@@ -14,7 +14,7 @@ from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
 
 
 class HolderSets(NamedTuple):
-    """The part of a height's layout that determines the margin of its votes."""
+    """The part of a height's layout that determines the redundancy of its votes."""
 
     cells: dict[int, PeerSet]  # the holders, by cell index
     cell_count: int  # `cells` omits those without a listed vote
@@ -27,7 +27,7 @@ class HolderSets(NamedTuple):
         return cls(cells, len(cells), layout.slice_count)
 
 
-class VoteMargin:
+class VoteRedundancy:
     """The tolerated loss at the height of `layout`."""
 
     def __init__(self, layout: Layout, recently_reachable: PeerSet) -> None:
@@ -43,7 +43,7 @@ class VoteMargin:
         self._slice_count = placement.slice_count
 
     def find_weak_cell(self, stored: HolderSets, silent: PeerSet = NO_PEERS) -> PeerSet | None:
-        """Return the holders of a cell that lacks its margin without `silent`, if there is one."""
+        """Return the holders of a cell that lacks full redundancy without `silent`, if any."""
         loss_count = self._count_cell_losses(stored.cell_count)
         # A decision that omits the silent servers sets the same limit.
         max_loss_count = max(1, len(self._ring - silent) * MAX_SERVER_LOSS_PERCENT // 100)

@@ -39,7 +39,7 @@ def peer_path(tmp_path, monkeypatch):
 async def run_process(peer_path, commit_count=1):
     """Return the origin that the process finds."""
     with open_database(peer_path / "state") as storage:
-        storage.attach_witness(PRIVATE_KEY)
+        storage.attach_rollback_markers(PRIVATE_KEY)
         for _ in range(commit_count):
             await write_batch(storage, WriteBatch(ROWS, {}))
     return storage.origin
@@ -140,7 +140,7 @@ async def test_start_on_an_empty_disk_does_not_hide_a_later_restore(peer_path):
             shutil.copytree(STORED_PEER_PATH / "state", peer_path / "state")
             restamp_peers(peer_path)
         with contextlib.closing(open_storage(peer_path / "state", STORED_OWNER)) as storage:
-            storage.attach_witness(PRIVATE_KEY)
+            storage.attach_rollback_markers(PRIVATE_KEY)
             await write_batch(storage, WriteBatch({Key(Table.VOTE, 1): b"vote"}, {}))
         shutil.rmtree(peer_path / "state")
     assert storage.origin is DiskOrigin.RESTORED
@@ -153,7 +153,7 @@ async def test_backup_of_an_earlier_release_is_a_restore(peer_path, restored_nam
     for expected_origin in (DiskOrigin.UNVERIFIED, DiskOrigin.RESTORED):
         restamp_peers(peer_path)  # only the counts can reveal the second one
         with contextlib.closing(open_storage(peer_path / "state", STORED_OWNER)) as storage:
-            storage.attach_witness(PRIVATE_KEY)
+            storage.attach_rollback_markers(PRIVATE_KEY)
             await write_batch(storage, WriteBatch(ROWS, {}))
         assert storage.origin is expected_origin
         shutil.rmtree(peer_path / restored_name)
@@ -165,7 +165,7 @@ async def test_backup_of_an_earlier_release_is_a_restore_on_another_host(peer_pa
     for path in (peer_path, peer_path.with_name("replacement")):
         shutil.copytree(STORED_PEER_PATH / "state", path / "state")
         with contextlib.closing(open_storage(path / "state", STORED_OWNER)) as storage:
-            storage.attach_witness(PRIVATE_KEY)
+            storage.attach_rollback_markers(PRIVATE_KEY)
             await write_batch(storage, WriteBatch(ROWS, {}))
     assert storage.origin is DiskOrigin.RESTORED
 
@@ -313,7 +313,7 @@ async def test_marker_whose_renames_a_power_loss_has_undone_makes_no_copy(peer_p
 @run_async
 async def test_marker_that_is_deleted_under_a_running_peer_fails_the_commit(peer_path):
     with open_database(peer_path / "state") as storage:
-        storage.attach_witness(PRIVATE_KEY)
+        storage.attach_rollback_markers(PRIVATE_KEY)
         (peer_path / "state/commit-0").unlink()
         with pytest.raises(DatabaseDamagedError, match="deleted or replaced"):
             await write_batch(storage, WriteBatch(ROWS, {}))
@@ -348,7 +348,7 @@ async def test_deleted_host_record_is_created_again_and_reveals_a_volume_rollbac
     await run_process(peer_path)
     run_shell("cp -a peer backup", peer_path.parent)
     with open_database(peer_path / "state") as storage:
-        storage.attach_witness(PRIVATE_KEY)
+        storage.attach_rollback_markers(PRIVATE_KEY)
         forget_host()
         await write_batch(storage, WriteBatch(ROWS, {}))
     (record_path,) = host_record.HOST_DIRECTORY.iterdir()

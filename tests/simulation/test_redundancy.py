@@ -1,4 +1,4 @@
-"""Once `first_missing_round` is null on all running peers, each retained round has its margin."""
+"""Once `first_missing_round` is null on all running peers, retained rounds have full redundancy."""
 
 import pytest
 
@@ -6,7 +6,7 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.relay import RelayRequest
-from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tests.simulation.maintenance import read_all_tallies, remove_peers, replace_disk
 from tests.simulation.support import (
     FIXED_RATES,
@@ -30,52 +30,52 @@ def run_rounds(simulation, count):
         run_round(simulation, list_running_peers(simulation))
 
 
-def require_margins(simulation):
+def require_redundancy(simulation):
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    check_margins(simulation)
+    check_redundancy(simulation)
 
 
-def test_rounds_have_their_margin_after_all_servers_are_replaced():
+def test_rounds_have_their_redundancy_after_all_servers_are_replaced():
     simulation = start_network(10, FIXED_RATES)
     run_rounds(simulation, 8)
     join_peers(simulation, 10)
     remove_peers(simulation, range(10))
-    require_margins(simulation)
+    require_redundancy(simulation)
 
     simulation.stop_peers([10, 11, 18])
     read_all_tallies(simulation)
 
 
-def test_rounds_have_their_margin_after_failed_servers_are_replaced():
+def test_rounds_have_their_redundancy_after_failed_servers_are_replaced():
     simulation = start_network(10, FIXED_RATES)
     run_rounds(simulation, 8)
     simulation.stop_peers(range(3))
     join_peers(simulation, 3)
     remove_peers(simulation, range(3))
-    require_margins(simulation)
+    require_redundancy(simulation)
 
 
 def test_joins_add_redundancy_to_old_rounds():
     simulation = start_network(4, FIXED_RATES)
     run_rounds(simulation, 2)
     join_peers(simulation, 6)
-    require_margins(simulation)
+    require_redundancy(simulation)
 
     simulation.stop_peers(range(3))
     read_all_tallies(simulation)
 
 
-def test_round_from_an_outage_has_its_margin_before_the_holders_return():
+def test_round_from_an_outage_has_its_redundancy_before_the_holders_return():
     simulation = start_network(10, FIXED_RATES)
     simulation.stop_peers(range(3))
     run_rounds(simulation, 1)
-    require_margins(simulation)
+    require_redundancy(simulation)
 
     start_peers(simulation, range(3))
     run_rounds(simulation, 1)
     for peer in range(3, 10):
         replace_disk(simulation, peer)
-    require_margins(simulation)
+    require_redundancy(simulation)
 
 
 def test_holder_fetches_a_single_fragment_that_it_missed():
@@ -89,7 +89,7 @@ def test_holder_fetches_a_single_fragment_that_it_missed():
     admit_votes(simulation, [simulation.chain.epoch.layout.cells[0].holders[0]])
     simulation.hooks.on_send.remove(lose_fragments)
     run_rounds(simulation, 1)
-    require_margins(simulation)
+    require_redundancy(simulation)
 
 
 def test_wiped_repairer_restores_the_fragments_of_holders_that_are_long_absent(monkeypatch):
@@ -102,11 +102,11 @@ def test_wiped_repairer_restores_the_fragments_of_holders_that_are_long_absent(m
     run_rounds(simulation, 1)
     for peer in range(3):
         simulation.wipe_peer(peer)
-    require_margins(simulation)
+    require_redundancy(simulation)
 
     for peer in range(3, 10):
         replace_disk(simulation, peer)
-        check_margins(simulation)
+        check_redundancy(simulation)
         run_rounds(simulation, 1)
 
 

@@ -1,4 +1,4 @@
-"""Checks the fsynced disks against the documented margin of the retained rounds."""
+"""Checks the fsynced disks against the documented redundancy of the retained rounds."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
@@ -49,27 +49,27 @@ def read_fragment_indices(
     return indices
 
 
-def check_margins(simulation: Simulation) -> None:
+def check_redundancy(simulation: Simulation) -> None:
     """Raise `ViolationError` if the tolerated loss can take a vote of a retained round."""
     for round_number in list_retained_rounds(simulation):
-        check_round_margin(simulation, round_number)
+        check_round_redundancy(simulation, round_number)
 
 
-def check_round_margin(simulation: Simulation, round_number: int) -> None:
+def check_round_redundancy(simulation: Simulation, round_number: int) -> None:
     for height, votes in list_unsummed_batches(simulation, round_number).items():
-        _check_batch_margin(simulation, height, votes)
+        _check_batch_redundancy(simulation, height, votes)
     if (stored := find_recorded_sum(simulation, round_number)) is not None:
-        _check_sum_margin(simulation, stored)
+        _check_sum_redundancy(simulation, stored)
 
 
-def _check_sum_margin(simulation: Simulation, stored: Sum) -> None:
+def _check_sum_redundancy(simulation: Simulation, stored: Sum) -> None:
     if (blobs := read_blob_indices(simulation, stored, simulation.registered)) is None:
-        raise ViolationError("margin", f"the disks lack a blob of {stored}")
+        raise ViolationError("redundancy", f"the disks lack a blob of {stored}")
     server_count = len(simulation.chain.epoch.layout.repairers)
     loss_count = _count_group_losses(simulation, server_count)
     for indices in blobs:
         if (lost := _find_fatal_loss(indices, loss_count, DATA_FRAGMENT_COUNT)) is not None:
-            raise ViolationError("margin", f"{stored} loses a blob with the peers {lost}")
+            raise ViolationError("redundancy", f"{stored} loses a blob with the peers {lost}")
 
 
 def _count_group_losses(simulation: Simulation, server_count: int) -> int:
@@ -84,18 +84,18 @@ def _count_group_losses(simulation: Simulation, server_count: int) -> int:
     return min(max(1, loss_count), limit, server_count - 1)
 
 
-def _check_batch_margin(simulation: Simulation, height: int, votes: Admissions) -> None:
+def _check_batch_redundancy(simulation: Simulation, height: int, votes: Admissions) -> None:
     layout = simulation.chain.get_epoch(height).layout
     slice_count, loss_count = layout.slice_count, _count_losses(simulation, len(layout.cells))
     indices = read_fragment_indices(simulation, height, simulation.registered)
     for vote in votes.items():
         if (lost := _find_fatal_loss(indices[vote], loss_count, slice_count)) is not None:
             detail = f"height {height} loses the vote of peer {vote[0]} with the peers {lost}"
-            raise ViolationError("margin", detail)
+            raise ViolationError("redundancy", detail)
 
 
 def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
-    """Return whether a retained or the open round lacks its margin without a stopped server."""
+    """Return whether a retained or open round lacks full redundancy without a stopped server."""
     chain = simulation.chain
     running = {process.index for process in simulation.list_processes()}
     if find_recorded_sum(simulation, round_number) and _needs_offline_keeper(simulation, running):
@@ -143,7 +143,7 @@ def _count_fleet_losses(simulation: Simulation) -> int:
     layout = simulation.chain.epoch.layout
     server_count = len(layout.repairers)
     loss_count = len(simulation.chain.epoch.registry.acceptors) * 3 // 10
-    # Scarce servers survive less, and a new round has no more margin than its parity.
+    # Scarce servers survive less, and a new round has no more redundancy than its parity.
     loss_count = min(loss_count, server_count * 3 // 4, server_count - layout.slice_count)
     return min(max(1, loss_count), server_count - 1)
 

@@ -1,12 +1,12 @@
-"""Finds the first round whose data lacks its margin because of this peer's part in the attempt."""
+"""Finds the first round that lacks full redundancy because of this peer's part in the attempt."""
 
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.coordination.peer_services import PeerServices
-from tallynet.protocol.placement.margins import find_required_servers, lacks_margin
+from tallynet.protocol.placement.margins import find_required_servers, lacks_redundancy
 from tallynet.protocol.roles.proposer.proposer import Proposer
 
 
-class MarginCheck:
+class RedundancyCheck:
     def __init__(self, services: PeerServices, proposer: Proposer) -> None:
         self._index = services.environment.identity.index
         self._epoch = services.history.epoch
@@ -18,9 +18,9 @@ class MarginCheck:
         self._first_retained_round = services.history.first_retained_round
 
     def find_missing_round(self) -> int | None:
-        """Return the first round that lacks its margin until a new height, or a recovery."""
+        """Return the first round that lacks full redundancy until a new height, or a recovery."""
         layout = self._epoch.layout
-        if self._index in layout.fleet_rule.servers and lacks_margin(layout, self._index):
+        if self._index in layout.fleet_rule.servers and lacks_redundancy(layout, self._index):
             return self._first_retained_round
         is_incomplete = self._has_unstored_recovery() or self.needs_renewal()
         return self._epoch.round_number if is_incomplete else None
