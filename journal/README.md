@@ -142,6 +142,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [How long to wait for a silent outbound-only voter](decisions/voter-leases.md)
 - [Votes are folded, not repaired](decisions/votes-are-folded.md)
 - [Checks that had been weakened](decisions/weakened-checks.md)
+- [Where the time goes](decisions/where-the-time-goes.md)
 - [The highest upload of a round](decisions/worst-upload.md)
 
 ## Bugs

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,7 +12,17 @@ from benchmarks.harness.history import Exchange, History
 from benchmarks.harness.sleeping.summary import format_fleet, summarize_fleet
 
 
-def summarize_times(history: History, number: int, exchanges: list[Exchange]) -> Summary:
+class RoundTimes(NamedTuple):
+    start_times: dict[int, float]  # by host
+    due_times: np.ndarray  # of each peer's submit
+    last_submit_time: float
+    final_time: float
+    submit_times: dict[int, float]  # this and the following: by peer
+    acknowledgement_times: dict[int, float]
+    label_times: dict[int, float]
+
+
+def collect_round_times(history: History, number: int, exchanges: list[Exchange]) -> RoundTimes:
     """Times are those of the undisturbed peers or, if there is none, of all that have labels."""
     events, offsets = history.rounds[number], history.workload.get_submit_times(number)
     start_times = {event["host"]: event["start_time"] for event in events}
@@ -30,21 +41,33 @@ def summarize_times(history: History, number: int, exchanges: list[Exchange]) ->
     due_times = np.resize(host_starts, len(offsets)) + offsets
     final_time = min(label_times.values(), default=math.inf)
     last_submit_time = max(due_times[due_times <= final_time], default=start_time)
-    times = np.array([label_times[peer] for peer in peers])
+    timed = (
+        {peer: times[peer] for peer in peers & times.keys()}
+        for times in (submit_times, acknowledgement_times, label_times)
+    )
+    return RoundTimes(start_times, due_times, last_submit_time, final_time, *timed)
+
+
+def summarize_times(history: History, number: int, exchanges: list[Exchange]) -> Summary:
+    round_ = collect_round_times(history, number, exchanges)
+    start_time, last_submit_time = min(round_.start_times.values()), round_.last_submit_time
+    submit_times, acknowledgement_times = round_.submit_times, round_.acknowledgement_times
+    times = np.array(list(round_.label_times.values()))
     heals = [f.end_time for f in history.faults if f.kind == "cut_off"]
-    heal_time = max((time for time in heals if last_submit_time < time < final_time), default=None)
-    voters = peers & acknowledgement_times.keys()
+    heal_time = max((t for t in heals if last_submit_time < t < round_.final_time), default=None)
     return {
-        "timed_peer_count": len(peers),
+        "timed_peer_count": len(times),
         "after_start_seconds": summarize_values(times - start_time),
         "after_submit_seconds": summarize_values(times - last_submit_time),
         "after_submit_quantiles": compute_quantiles(times - last_submit_time),
         "after_heal_seconds": summarize_values(times - heal_time if heal_time else ()),
         "acknowledgement_seconds": summarize_values(
-            acknowledgement_times[peer] - submit_times[peer] for peer in voters
+            acknowledgement_times[peer] - submit_times[peer] for peer in acknowledgement_times
         ),
-        "submit_delay_seconds": summarize_values(submit_times[p] - due_times[p] for p in voters),
-        "host_skew_seconds": round(max(start_times.values()) - start_time, 3),
+        "submit_delay_seconds": summarize_values(
+            submit_times[peer] - round_.due_times[peer] for peer in acknowledgement_times
+        ),
+        "host_skew_seconds": round(max(round_.start_times.values()) - start_time, 3),
     }
 
 

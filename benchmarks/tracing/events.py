@@ -19,6 +19,7 @@ class Kind(enum.IntEnum):
     TIMER = 4
     SUBMIT = 5  # the argument is the round
     LABELS = 6  # the same
+    RUN_QUEUE = 7  # the argument is the microseconds without a core since the previous event
 
 
 class Event(NamedTuple):
@@ -28,11 +29,17 @@ class Event(NamedTuple):
     kind: Kind
     argument: int
     payload: bytes
+    run_queue_seconds: float  # cumulative, as `cpu_seconds`
 
 
 def read_events(path: Path) -> Iterator[Event]:
     data, offset, peer = path.read_bytes(), 0, int(path.stem)
+    run_queue_seconds = 0.0
     while offset + HEADER.size <= len(data):
         time, cpu_seconds, kind, argument, length = HEADER.unpack_from(data, offset)
         offset += HEADER.size + length
-        yield Event(peer, time, cpu_seconds, Kind(kind), argument, data[offset - length : offset])
+        if kind == Kind.RUN_QUEUE:
+            run_queue_seconds += argument / 1e6
+        else:
+            payload = data[offset - length : offset]
+            yield Event(peer, time, cpu_seconds, Kind(kind), argument, payload, run_queue_seconds)

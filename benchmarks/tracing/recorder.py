@@ -15,6 +15,20 @@ def compute_checksum(frame: bytes) -> bytes:
     return zlib.crc32(frame).to_bytes(4)
 
 
+class RunQueueClock:
+    """The time for which the thread that created it was runnable, but had no core."""
+
+    def __init__(self) -> None:
+        self._descriptor = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+        self._total_microseconds = 0
+        self.read_increase_microseconds()
+
+    def read_increase_microseconds(self) -> int:
+        previous_microseconds = self._total_microseconds
+        self._total_microseconds = int(os.pread(self._descriptor, 64, 0).split()[1]) // 1000
+        return self._total_microseconds - previous_microseconds
+
+
 def install_hooks(peer_directory: Path, trace_directory: Path) -> None:
     with optimize_imports():
         from tallynet.protocol.client_requests import ClientRequests
@@ -22,14 +36,30 @@ def install_hooks(peer_directory: Path, trace_directory: Path) -> None:
         from tallynet.runtime.directory import load_peer_config
         from tallynet.runtime.driver import Driver
         from tallynet.runtime.transport import Transport
+        from tallynet.runtime.writer_thread import WriterThread
 
     trace_directory.mkdir(parents=True, exist_ok=True)
     path = trace_directory / f"{load_peer_config(peer_directory).member.index}.trace"
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 
+    clocks = {"loop": RunQueueClock()}
+    run_jobs = WriterThread._run_jobs
+
+    def run_writer_thread(thread: WriterThread) -> None:
+        clocks["writer"] = RunQueueClock()
+        run_jobs(thread)
+
+    WriterThread._run_jobs = run_writer_thread
+
     def write_event(kind: Kind, argument: int = 0, payload: bytes = b"") -> None:
-        header = HEADER.pack(time.monotonic(), time.process_time(), kind, argument, len(payload))
-        os.write(descriptor, header + payload)  # unbuffered, since peers are killed
+        times = time.monotonic(), time.process_time()
+        content = HEADER.pack(*times, kind, argument, len(payload)) + payload
+        microseconds = clocks["loop"].read_increase_microseconds()
+        if kind is Kind.SYNCED:
+            microseconds += clocks["writer"].read_increase_microseconds()
+        if microseconds:
+            content = HEADER.pack(*times, Kind.RUN_QUEUE, microseconds, 0) + content
+        os.write(descriptor, content)  # unbuffered, since peers are killed
 
     def record_calls(owner: type, name: str, kind: Kind, describe_call=lambda *_: ()) -> None:
         method = getattr(owner, name)

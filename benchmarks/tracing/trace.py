@@ -1,6 +1,7 @@
 """The events of all peers, with each received frame matched to the event that sent it."""
 
 import bisect
+import functools
 import re
 from collections import defaultdict
 from dataclasses import dataclass
@@ -27,6 +28,7 @@ def get_message_name(message: Message) -> str:
     return f"{name}.provisional" if getattr(message, "is_provisional", False) else name
 
 
+@functools.cache
 def measure_messages(send: Event) -> list[tuple[str, int]]:
     """Return the name and the bytes of each message in the frame."""
     messages = decode_messages(send.payload)
@@ -70,8 +72,8 @@ class Trace:
     def list_rounds(self, untimed_peers: dict[int, list[int]]) -> list[Round]:
         rounds = []
         for number in sorted({event.argument for event in self._events_by_kind[Kind.LABELS]}):
-            labels = self._list_first_events(Kind.LABELS, number)
-            submits = self._list_first_events(Kind.SUBMIT, number)
+            labels = self.list_first_events(Kind.LABELS, number)
+            submits = self.list_first_events(Kind.SUBMIT, number)
             submits = [event for event in submits if event.time < labels[0].time]
             untimed = set(untimed_peers.get(number, ()))
             timed_labels = [event for event in labels if event.peer not in untimed]
@@ -88,16 +90,32 @@ class Trace:
         if event.kind is Kind.RECEIVE:
             return self.find_send(event)
         kinds = (Kind.WRITE,) if event.kind is Kind.SYNCED else _INPUT_KINDS
-        earlier_events = reversed(self.list_peer_events(event.peer, 0, event.time))
+        events = self.events_by_peer[event.peer]
+        earlier_events = map(events.__getitem__, reversed(range(_find_index(events, event.time))))
         causes = (earlier for earlier in earlier_events if earlier.kind in kinds)
         return next((cause for cause in causes if not self._is_background(cause)), None)
+
+    def interpolate_usage(self, peer: int, time: float) -> tuple[float, float]:
+        """Return the peer's CPU seconds and run-queue seconds up to `time`.
+
+        Between two events, a peer computes first, then sleeps, and then waits for a core.
+        """
+        events = self.events_by_peer[peer]
+        index = _find_index(events, time)
+        before, after = events[max(0, index - 1)], events[min(index, len(events) - 1)]
+        return (
+            min(after.cpu_seconds, before.cpu_seconds + max(0.0, time - before.time))
+            if time < after.time
+            else after.cpu_seconds,
+            max(before.run_queue_seconds, after.run_queue_seconds - max(0.0, after.time - time)),
+        )
 
     def _is_background(self, event: Event) -> bool:
         return event.kind is Kind.RECEIVE and all(
             _BACKGROUND_NAME.search(name) for name, _ in measure_messages(self.find_send(event))
         )
 
-    def _list_first_events(self, kind: Kind, round_number: int) -> list[Event]:
+    def list_first_events(self, kind: Kind, round_number: int) -> list[Event]:
         first_events: dict[int, Event] = {}
         for event in self._events_by_kind[kind]:
             if event.argument == round_number:
@@ -105,9 +123,9 @@ class Trace:
         return list(first_events.values())
 
 
+def _find_index(events: list[Event], time: float) -> int:
+    return bisect.bisect_left(events, time, key=lambda event: event.time)
+
+
 def _slice_events(events: list[Event], start_time: float, end_time: float) -> list[Event]:
-    start, stop = (
-        bisect.bisect_left(events, time, key=lambda event: event.time)
-        for time in (start_time, end_time)
-    )
-    return events[start:stop]
+    return events[_find_index(events, start_time) : _find_index(events, end_time)]

@@ -80,7 +80,17 @@ def test_trace_shows_the_stages_and_the_path_to_the_labels(tmp_path, monkeypatch
     monkeypatch.setenv("TRACE_DIRECTORY", str(tmp_path / "traces"))
     monkeypatch.chdir(ROOT)
     command = [sys.executable, "-m", "benchmarks.harness.run", *arguments.split()]
+    command.append(f"--history-directory={tmp_path / 'history'}")
     subprocess.run([*command, f"--directory={tmp_path / 'run'}"], check=True)
+
+    command = [sys.executable, "-m", "benchmarks.tracing.table", tmp_path / "traces"]
+    table = subprocess.check_output([*command, tmp_path / "history"], text=True)
+    rows = dict(line.strip("| ").split(" | ") for line in table.splitlines() if "|" in line)
+    served_times, read_times = (
+        [float(time) for time in rows[f"labels {verb}: 50%, 90%, last, s"].split(";")]
+        for verb in ("served", "read")
+    )
+    assert 0 < served_times[0] <= served_times[-1] <= read_times[-1]
 
     command = [sys.executable, "-m", "benchmarks.tracing.report", tmp_path / "traces"]
     stages = subprocess.check_output([*command, "--stages"], text=True).split()
