@@ -3,6 +3,10 @@
 - **Found by:** seed 8126 of the [independent check of changes](../decisions/independent-check-of-changes.md). A `ready` phone reported the new `task_digest` with the previous task's `averaged_probe_count`, and a `minimum_label_votes` of 1 in a round with 2.
 - **Cause:** The phone has the task from a certificate, and those two fields from a gateway's status. If none of its round arrives within 2 s, it serves the last one.
   `TrainingLoop` compared its task with that mixture, and ended with "the peer's network has another task", or with the error for a minimum that is too low.
-- **Fix:** Once the network has an order, the loop compares its task with the open round's answer of `/v1/settings`, which it was already fetching.
-- **Not changed:** The status itself; the manual now says so. A new process without any gateway's status knows of no order unless the task has changed. Its learner can still stop, if only an order has raised the minimum to that of its task.
-- **Test:** `test_old_status_of_a_running_phone_does_not_stop_its_learner`. It alters the status of a real server.
+- **First fix, since removed:** The loop compared its task with the answer of `/v1/settings`, and the manual called the status inexact. Every other reader still got the wrong fields.
+  A new process without any gateway's status also knew of no order, so its learner could stop if an order had raised the minimum to that of its task.
+- **Fix:** A running phone asks for the next round's settings in each `GET /v1/state`, and stores them in the same write as the result. Its status takes every setting from there.
+  That costs about 550 bytes for each such request, and nothing for a phone that only visits. Without stored settings, as after a recovery, it is not ready.
+- **Rejected:** Signing `averaged_probe_count` in the result, which changes both phone libraries and leaves five other settings stale. Reporting `catching_up` without a gateway's status of the round:
+  that status is fetched on demand, so nearly every isolated phone would report it.
+- **Test:** `test_status_has_the_settings_of_its_round_without_any_status_of_a_gateway` in `tests/changes/test_running_phone.py`.

@@ -30,12 +30,24 @@ After the recovery, both orders were pending again, every peer and phone was bac
 
 Wrong guess: that a switch which took 8 rounds on real peers had lost reports of readiness. Rounds without a pause hold the file back for 30 s, like all background work.
 
-## Seen in the code, and not reproduced
+## Seen in the code, and fixed later
 
 - **An inquiry can miss a vector in flight:** one that a gateway has sent to its delegate over a stalled link, or that is pending on a server which is neither listed nor a holder. To count it after the 409 takes a wiped phone, another admitted vector, and the loss of every holder that has logged that one.
 - **A tunnel compares chains only hop by hop.** After a fork beyond the bounds, an intermediary that is still before the fork could pass an admission between the two chains, if both have the same list.
 - **An expiry is checked under the round's own quorum.** If the same `Final` lowers the quorum, the remaining peers can need less than a majority of the earlier registry. That majority still confirms the round, and the same order a round later has the same effect.
 - **A running phone can have the wrong open task for one request after a recovery**, between discarding its results and the next status. A vote that it stores then would get `wrong_task`.
+
+Each was then forced in a simulated network, as far as its first wrong step:
+
+| case | what the test showed | fix | test |
+| --- | --- | --- | --- |
+| inquiry | After the answer 200, a delayed upload was dispersed. | A holder that denies a vector ignores its upload for the rest of the height. Every upload goes to a holder, so that also covers an unlisted gateway. A delegate also reports a vector whose fragments it has only queued. | `tests/gateway/test_inquiries.py` |
+| tunnel | A server signed the receipt of an admission with another chain tag. | The signed content has the source's tag, and the destination compares it. | `test_admission_of_another_chain_is_not_signed` |
+| expiry | One `Final` lowered the quorum from 75% to 60%, and expired 10 of 40 peers. 18 were then a quorum. | Expiries and removals of silent peers are limited by the lowest quorum among the pending orders. | `test_round_that_lowers_the_quorum_expires_no_more_phones_than_the_new_quorum_allows` |
+| open task | The phone stayed ready after it had discarded its results. | It is ready only with the [settings of its round](../bugs/api-620-old-status-stopped-a-learner.md), which it discards with them. | `test_phone_is_not_ready_with_the_settings_of_a_round_that_a_recovery_has_replaced` |
+
+For the inquiry, refusing the vector's *fragments* was rejected: a holder that lacks its fragment of an admitted vote could then never get it. A denial is kept in memory only. A holder's restart also
+ends the connection that has the delayed upload, so what remains needs an unlisted gateway that repeats it within its 10 s, in addition to the faults above.
 
 ## Not reviewed
 

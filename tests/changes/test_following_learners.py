@@ -79,26 +79,6 @@ def test_training_loops_follow_the_task_and_keep_their_labels(tmp_path, create_r
         assert run_command("learn", "predict", *options, "tea and") == "noon\n"
 
 
-def test_old_status_of_a_running_phone_does_not_stop_its_learner(
-    tmp_path, create_running_cluster, monkeypatch
-):
-    """No certificate has these two fields, so a phone reports those of an earlier round."""
-    task, get_status = write_tasks(tmp_path)[0], Client.get_status
-    cluster = create_running_cluster(1, **describe_settings(task))
-    peer_directory = cluster.get_peer_directory(cluster.peers[0])
-    run_command("settings", "set", cluster.directory, peer_directory, "--retained-rounds=9")
-    fields = {"averaged_probe_count": task.create_settings().averaged_probe_count + 1}
-    fields["minimum_label_votes"] = 1
-    monkeypatch.setattr(
-        Client, "get_status", lambda client: msgspec.structs.replace(get_status(client), **fields)
-    )
-    keyboard = Keyboard(task, write_file(tmp_path, "own.txt", SHARED_TEXT))
-
-    loop = TrainingLoop(keyboard, task, create_clients(cluster)[0], tmp_path / "model.npz")
-
-    assert loop.run_round().record.participants == [0]
-
-
 class FixedKeyboard(Keyboard):
     def decode_task(self, content):
         raise ValueError("it is fixed")

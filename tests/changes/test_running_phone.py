@@ -37,9 +37,9 @@ def run_round(clients, ready_task_file=None):
     return answer.round
 
 
-def switch_task(directories, clients, task_digest, probe_count):
+def switch_task(directories, clients, task_digest, probe_count, *options):
     (path := directories[0] / "task.bin").write_text(task_digest)
-    sizes = (f"--probes={probe_count}", f"--classes={CLASS_COUNT}")
+    sizes = (f"--probes={probe_count}", f"--classes={CLASS_COUNT}", *options)
     run_command("task", "publish", *directories, path, *sizes, f"--task-digest={task_digest}")
     while clients[0].get_settings().settings.task_digest != task_digest:
         assert run_round(clients, hashlib.sha256(path.read_bytes()).hexdigest()) < 50
@@ -83,3 +83,22 @@ def test_old_status_of_a_gateway_does_not_hide_a_lower_minimum(fleet, monkeypatc
     status = clients[1].get_status()
 
     assert (status.state, status.last_final_round, status.minimum_label_votes) == ("ready", 2, 1)
+
+
+def test_status_has_the_settings_of_its_round_without_any_status_of_a_gateway(fleet, monkeypatch):
+    """api-620. The training loop compares its task with these fields."""
+    directories, (server, phone) = fleet
+    lose_status_requests(monkeypatch)
+    run_command("settings", "set", *directories, "--minimum-label-votes=1")
+    run_round([server, phone])
+    run_command("settings", "set", *directories, "--minimum-label-votes=2", "--straggler-timeout=7")
+    switch_task(directories, [server, phone], "second", PROBE_COUNT, "--averaged-probes=3")
+
+    status = phone.get_status()
+
+    assert (status.state, status.last_final_round) == (
+        "ready",
+        server.get_status().last_final_round,
+    )
+    assert (status.task_digest, status.averaged_probe_count) == ("second", 3)
+    assert (status.minimum_label_votes, status.straggler_timeout_seconds) == (2, 7)

@@ -67,6 +67,18 @@ def test_gateway_serves_only_a_published_file(fleet):
     assert request_part(fleet, hashlib.sha256(b"not ordered").digest(), 0).code == "unknown_task"
 
 
+def test_missing_file_does_not_delay_the_other_requests_of_a_phone(fleet, monkeypatch):
+    """hang-620. A phone sends a server nothing until its `Retry-After` has ended."""
+    monkeypatch.setattr(fleet.get_peer(2).task_files.store, "read_part", lambda *_: None)
+    query = {"list": "1", "file": DIGEST.hex()}
+
+    answers = fleet.start_request(2, Request("GET /v1/task", query))
+    fleet.wait_until(lambda: answers)
+
+    assert answers[0].retry_after_seconds is None
+    assert fleet.read_answer(fleet.phones[0], answers).code == "missing_task_file"
+
+
 def test_network_switches_once_votes_and_confirmations_report_a_quorum(fleet):
     fleet.run_round(2)
     confirm_with_readiness(fleet, fleet.phones[:9], 2)

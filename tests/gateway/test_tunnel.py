@@ -1,5 +1,7 @@
 """An intermediary between listed servers can delay or drop their messages, and nothing more."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -65,6 +67,26 @@ def test_message_for_another_server_is_neither_handled_nor_forwarded_twice():
     simulation.scheduler.advance_time(2)
 
     assert counts[TunneledMessage] == counts[SignatureReply] == 0
+
+
+def test_admission_of_another_chain_is_not_signed(monkeypatch):
+    """The intermediary is before the fork, so its own message has a tag that both accept."""
+    simulation, _ = capture_request()
+    source = simulation.nodes[0].process.peer
+    tunnel, history = source.gateway.signer._tunnel, source._history
+    sent = []
+    monkeypatch.setattr(
+        tunnel, "_outbox", SimpleNamespace(send_message=lambda _, m: sent.append(m))
+    )
+    admissions = PhoneAdmissions(history.height, 0, {10: b"v" * 20})
+    tunnel.send_message(2, admissions)
+    with monkeypatch.context() as patch:
+        patch.setattr(history, "get_chain_tag", lambda _: 1)
+        tunnel.send_message(2, admissions)
+    same_chain, other_chain = sent
+
+    assert count_replies(simulation, other_chain) == 0
+    assert count_replies(simulation, same_chain) == 1
 
 
 def test_nothing_is_tunneled_while_a_gateway_reaches_the_quorum():

@@ -15,6 +15,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     get_status,
+    record_order,
     run_round,
     start_fleet,
     start_network,
@@ -131,6 +132,21 @@ def test_many_absent_phones_expire_in_steps_that_leave_a_majority():
     assert [phone for phones in steps for phone in phones] == absent
 
 
+def test_round_that_lowers_the_quorum_expires_no_more_phones_than_the_new_quorum_allows():
+    simulation, servers, phones = start_fleet(
+        4, 36, expire_after_rounds=ROUND_COUNT, quorum_percent=75, straggler_timeout_seconds=2.0
+    )
+    simulation.stop_peers(phones[-10:])
+    running = servers + phones[:-10]
+    run_rounds(simulation, running, ROUND_COUNT)
+    record_order(simulation, quorum_percent=60)
+
+    (expired,) = run_rounds(simulation, running, 1)
+
+    assert simulation.chain.epoch.settings.quorum_percent == 60
+    assert len(expired) == 6  # 60% of the other 34 are 21, the smallest majority of 40
+
+
 def test_cut_off_servers_and_their_phones_expire_nobody_else():
     """They have the votes from before the cut, and the other phones are due to expire."""
     simulation, running, absent = start_with_absent_phones(8)
@@ -167,9 +183,9 @@ def test_acceptor_refuses_invalid_phone_changes(changes, message):
     decision = simulation.chain.finals[ROUND_COUNT + 1]
     epoch = simulation.chain.get_epoch(decision.height)
 
-    check_phone_changes(epoch, decision)
+    check_phone_changes(epoch, decision, 60)
     with pytest.raises(RemoteProtocolError, match=message):
-        check_phone_changes(epoch, replace(decision, phones=changes))
+        check_phone_changes(epoch, replace(decision, phones=changes), 60)
 
 
 def test_status_names_the_command_when_too_many_phones_have_vanished():

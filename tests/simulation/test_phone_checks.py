@@ -16,6 +16,7 @@ from tests.simulation.support import (
     cut_links,
     get_status,
     poll_vote,
+    record_order,
     run_round,
     start_fleet,
     start_peers,
@@ -82,6 +83,23 @@ def test_wiped_phone_stores_its_acknowledged_vector_and_sends_it_after_an_abort(
     final_round = run_round(simulation, servers)
 
     assert sent_ids <= {final_round.counted[phone]} == {get_vote_id(hash_integers(first))}
+
+
+def test_phone_is_not_ready_with_the_settings_of_a_round_that_a_recovery_has_replaced():
+    simulation, servers, (phone,) = start_fleet(5, 1)
+    for _ in range(2):
+        record_order(simulation, retained_round_count=7 + simulation.last_final_round)
+        run_round(simulation, [*servers, phone])
+        simulation.scheduler.advance_time(5)
+    running = simulation.nodes[phone].process.peer.phone
+    assert running.state.open_settings.retained_round_count == 8
+
+    running.state.discard_rounds(2)
+
+    assert not running.is_ready
+    assert running.state.open_settings is None
+    simulation.wait_for_catch_up([phone], TIMEOUT_SECONDS)
+    assert running.state.open_settings.retained_round_count == 8
 
 
 @pytest.mark.parametrize("route", ["vote", "confirmation"])

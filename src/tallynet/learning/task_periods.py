@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from tallynet import client as api
 from tallynet.learning.round_client import RoundClient
-from tallynet.protocol.genesis import Settings
 
 
 class TaskPeriod(NamedTuple):
@@ -18,8 +17,6 @@ class TaskPeriods:
     def __init__(self, client: api.Client, rounds: RoundClient) -> None:
         self.periods = [TaskPeriod(1, rounds.first_status.task_digest)]  # each has another task
         self.announced: TaskPeriod | None = None  # its first round is unknown
-        # Of the open round, if the network has an order. A phone's status can have older ones.
-        self.open_settings: Settings | None = None
         self._client = client
         self._rounds = rounds
         self._first_digest: str | None = None
@@ -28,13 +25,11 @@ class TaskPeriods:
         """`status` is that of a ready peer. The periods then cover its open round."""
         if not status.key_sequence:  # the network has no order of any kind
             self.periods, self.announced = [TaskPeriod(1, status.task_digest)], None
-            self.open_settings = None
             return
         if self._first_digest is None:
             self._first_digest = self._fetch_settings(1).settings.task_digest
         answer = self._fetch_settings(status.last_final_round + 1)
         self.periods, self.announced = [TaskPeriod(1, self._first_digest)], None
-        self.open_settings = answer.settings
         for order in answer.orders:
             digest, file_digest = map(order.changes.get, ("task_digest", "task_file_digest"))
             if order.first_round and digest not in (None, self.periods[-1].task_digest):

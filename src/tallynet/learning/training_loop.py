@@ -141,9 +141,8 @@ class TrainingLoop:
 
     def _check_task(self) -> None:
         """Compare the learner's task with the open round's. It logs a warning only once."""
-        settings = self._periods.open_settings or self._status
-        if (checked := (self.task, settings.minimum_label_votes)) != self._checked:
-            check_task(self.task, settings)
+        if (checked := (self.task, self._status.minimum_label_votes)) != self._checked:
+            check_task(self.task, self._status)
             self._checked = checked
 
     def _follow_task(self) -> None:

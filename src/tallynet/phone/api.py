@@ -53,7 +53,7 @@ from tallynet.runtime.api.parameters import (
 )
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.api.routes import MINIMUM_FETCH_SECONDS
-from tallynet.runtime.api.status import build_peer_status
+from tallynet.runtime.api.status import build_peer_status, select_status_settings
 from tallynet.runtime.api.votes import (
     DEFAULT_VOTE_TIMEOUT_SECONDS,
     SubmittedVote,
@@ -159,9 +159,8 @@ class PhoneRoutes:
 
     def _describe_status(self) -> PeerStatus:
         status = self._status
-        if self._phone is not None and self._may_have_changed_task:  # `status` can be older
-            task = asdict(self._phone.open_task)
-            status = replace(status, key_sequence=max(1, status.key_sequence), **task)
+        if self._may_have_changed_task:  # `status` can be older
+            status = replace(status, key_sequence=max(1, status.key_sequence))
         if (phone := self._phone) is None:
             cause, reason = self._obstacle
             status = replace(
@@ -173,10 +172,10 @@ class PhoneRoutes:
                 progress=replace(status.progress, reason=reason),
             )
         else:
-            if not self._is_status_current(phone):  # a list precedes each lower minimum
-                listed = phone.state.server_list.minimum_label_votes
-                minimum = min(status.minimum_label_votes, listed)
-                status = replace(status, pace=Pace(), accuracy=None, minimum_label_votes=minimum)
+            if not self._is_status_current(phone):
+                status = replace(status, pace=Pace(), accuracy=None)
+            if (settings := phone.state.open_settings) is not None:
+                status = replace(status, **select_status_settings(settings))
             status = adapt_status(status, phone, self._is_connected)
         error = status.progress.reason if status.cause == "storage_failing" else None
         erased_round = status.last_final_round  # a phone stores no other peer's vote

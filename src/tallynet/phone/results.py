@@ -2,10 +2,13 @@
 
 import hashlib
 
+import msgspec
+
 from tallynet.phone.interface import FinalLabels
 from tallynet.phone.platform import ServerError
 from tallynet.phone.session import Session
 from tallynet.phone.state import Download, HeldResult, PhoneState, decode_result
+from tallynet.protocol.genesis import Settings
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import Vector
 from tallynet.voter_protocol.bodies import Body, Status, require_section
@@ -16,24 +19,27 @@ from tallynet.voter_protocol.statements import DecidedResult, FinalResult, Resul
 
 
 async def fetch_state(
-    session: Session, url: str, backlog: int | None, verifies_chain: bool
+    session: Session, url: str, backlog: int | None, serves_results: bool
 ) -> Status:
     """Store the answer's result or contradiction, and return its unsigned status.
 
-    With `verifies_chain`, an answer without the next result costs a request for the held one.
+    With `serves_results`, it also stores the settings of the round after the last final one, and
+    an answer without the next result costs a request for the held one.
     """
     state = session.state
-    _, answer = await session.send_request(url, "state", None, _build_query(state, backlog))
+    query = _build_query(state, backlog) | ({"settings": 1} if serves_results else {})
+    _, answer = await session.send_request(url, "state", None, query)
     status = require_section(answer.status, "status")
+    settings = _decode_settings(answer) if serves_results else None
     is_next = (
         answer.signed and decode_result(answer.signed).round_number == state.last_final_round + 1
     )
-    if verifies_chain and not (is_next or state.contradiction):
+    if serves_results and not (is_next or state.contradiction):
         await _verify_held_result(session, url, status)
     if state.contradiction is not None:
         return status
     if answer.signed is not None:
-        _accept_result(session, answer, backlog)
+        _accept_result(session, answer, backlog, settings)
     elif state.decided_result or not (
         status.last_final_round == status.last_decided_round == state.last_final_round
     ):
@@ -42,6 +48,8 @@ async def fetch_state(
             f"no result after round {state.last_final_round}, with last_decided_round "
             f"{status.last_decided_round}",
         )
+    if state.open_settings is None and state.contradiction is None:
+        state.open_settings = settings
     return status
 
 
@@ -103,7 +111,16 @@ def _build_query(state: PhoneState, backlog: int | None) -> dict[str, int | str]
     return query
 
 
-def _accept_result(session: Session, answer: Body, backlog: int | None) -> None:
+def _decode_settings(answer: Body) -> Settings:
+    try:
+        return msgspec.json.decode(require_section(answer.settings, "settings"), type=Settings)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise FormatError(f"the settings are invalid: {error}") from error
+
+
+def _accept_result(
+    session: Session, answer: Body, backlog: int | None, settings: Settings | None
+) -> None:
     state, next_round = session.state, session.state.last_final_round + 1
     certificate, result = session.verify_answer(answer, DecidedResult, FinalResult)
     if state.find_contradicted(result):
@@ -126,6 +143,7 @@ def _accept_result(session: Session, answer: Body, backlog: int | None) -> None:
     else:
         held = HeldResult(certificate, _assemble_labels(session, result, answer))
     state.add_result(held)
+    state.open_settings = settings
     session.save_state()
 
 

@@ -74,13 +74,14 @@ class RunningPhone:
         if not self._was_ready and self._watch.freshness and self._status and not self._is_behind():
             self._was_ready = state.is_confirmed or state.decided_result is None
         is_excluded = self.refusal is not None or state.contradiction is not None
-        return self._was_ready and state.is_registered and not is_excluded
+        has_settings = state.open_settings is not None  # a recovery can discard them
+        return self._was_ready and state.is_registered and has_settings and not is_excluded
 
     @property
     def open_task(self) -> Task:
         """That of the round after the last final one."""
-        reported = self._status and self._status.task  # a recovery can discard the certificate
-        return self.state.open_task or reported or self._credentials.task
+        settings = self.state.open_settings  # a recovery can discard the certificate
+        return self.state.open_task or (settings.task if settings else self._credentials.task)
 
     @property
     def last_decided_round(self) -> int:
@@ -275,7 +276,8 @@ class RunningPhone:
 
     def _handle_status(self, status: Status) -> None:
         is_open = status.last_decided_round == self.last_decided_round
-        if self._is_behind() or (is_open and status.attempt > self.attempt):
+        is_aborted = is_open and status.attempt > self.attempt
+        if self._is_behind() or is_aborted or self.state.open_settings is None:
             self._request_visit()
         self._platform.notify_progress()
 
@@ -297,7 +299,7 @@ class RunningPhone:
                 backlog=1,
                 status=self._find_current_status(),
                 accept_status=self._accept_status,
-                verifies_chain=True,
+                serves_results=True,
                 asks_for_votes=False,
             )
             try:

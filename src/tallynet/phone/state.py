@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from tallynet.errors import OperatorError
+from tallynet.protocol.genesis import Settings
 from tallynet.runtime.files import create_private_directory, replace_file, sync_directory
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.labels import Labels
@@ -108,7 +109,8 @@ class PhoneState(Struct, kw_only=True):
     last_final_round: int = 0
     final_result: HeldResult | None = None  # of that round, unless a recovery replaced later ones
     has_undelivered_labels: bool = False
-    # The next four belong to the round after `last_final_round`.
+    # The next five belong to the round after `last_final_round`.
+    open_settings: Settings | None = None  # unsigned; only a running phone requests them
     decided_result: HeldResult | None = None
     is_confirmed: bool = False
     vote: StoredVote | None = None
@@ -181,7 +183,7 @@ class PhoneState(Struct, kw_only=True):
             self._discard_open_round()
         if self.last_final_round >= first_round:
             self.last_final_round, self.final_result = first_round - 1, None
-            self.has_undelivered_labels = False
+            self.has_undelivered_labels, self.open_settings = False, None
 
     def _discard_open_round(self) -> None:
         self.decided_result = self.vote = self.download = None

@@ -29,19 +29,19 @@ class Visit:
         backlog: int | None,
         status: Status | None = None,
         accept_status: Callable[[Status], None] = lambda _: None,
-        verifies_chain: bool = False,
+        serves_results: bool = False,
         downloads: TaskDownloads | None = None,
         asks_for_votes: bool = True,
     ) -> None:
         """`status` saves the first request, if a server has just sent it and it has nothing new.
 
         `accept_status` is called once the phone has all results of that status.
-        `verifies_chain` is for a phone that serves its stored results; see `fetch_state`.
+        `serves_results` is for a running phone; see `fetch_state`.
         """
         self._session, self._state = session, session.state
         self._ticket, self._task, self._backlog = ticket, task, backlog
         self._status, self._accept_status = status, accept_status
-        self._verifies_chain = verifies_chain
+        self._serves_results = serves_results
         self._confirmer, self._asks_for_votes = Confirmer(session), asks_for_votes
         self._downloads = downloads if session.application.accepts_task_files else None
 
@@ -102,7 +102,7 @@ class Visit:
         state = self._state
         while True:
             await self._fetch_next_task(url)
-            status = await fetch_state(self._session, url, self._backlog, self._verifies_chain)
+            status = await fetch_state(self._session, url, self._backlog, self._serves_results)
             self._deliver_labels()
             is_current = status.last_decided_round <= state.last_final_round
             if is_current or state.decided_result or state.contradiction:

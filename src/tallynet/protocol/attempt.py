@@ -301,7 +301,7 @@ class Attempt:
             UploadBase: self._disperser.handle_base,
             LateVoteNotice: late_delegates.handle_notice,
             PhoneAdmitRequest: self.cell_leader.handle_phone_request,
-            PhoneUpload: self._disperser.handle_phone_upload,
+            PhoneUpload: self._handle_phone_upload,
             RunningPhones: self._proposer.supervisor.running_phones.handle_report,
             IdlePhones: self._proposer.changes.handle_idle_phones,
             UploadRequest: cell_routing.handle_upload_request,
@@ -415,6 +415,10 @@ class Attempt:
 
     def _is_proposal_timely(self) -> bool:
         return self.decision_path.is_proposal_timely()
+
+    def _handle_phone_upload(self, gateway: int, upload: PhoneUpload) -> None:
+        if (upload.voter, upload.vote_id) not in self.store.denied_votes:
+            self._disperser.handle_phone_upload(gateway, upload)
 
     def _build_evidence(self, inventory_start: int) -> HandoverEvidence:
         return self._handover.build_evidence(inventory_start)

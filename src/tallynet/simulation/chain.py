@@ -166,9 +166,9 @@ class Chain:
         if not idle.issuperset(decision.expired_phones):
             raise ViolationError("expiry", f"only {idle} are idle phones before {decision}")
         peer_count = len(epoch.registry.indices)
-        quorum = compute_minimum(
-            peer_count - len(decision.expired_phones), epoch.settings.quorum_percent
-        )
+        next_settings = self.keyring.settings.apply_decision(decision).newest_settings
+        percent = min(epoch.settings.quorum_percent, next_settings.quorum_percent)
+        quorum = compute_minimum(peer_count - len(decision.expired_phones), percent)
         if 2 * max(quorum, len(epoch.registry.acceptors)) <= peer_count:
             raise ViolationError("minority", f"{quorum} of {peer_count} suffice after {decision}")
 

@@ -33,6 +33,7 @@ _SECTIONS = {
     6: "evidence",
     7: "response",
     8: "admission",
+    9: "settings",
     4: "transfer",
     5: "payload",
 }
@@ -101,6 +102,7 @@ class Body(Struct, frozen=True, kw_only=True):
     evidence: Signed | None = None
     response: Response | None = None
     admission: Admission | None = None
+    settings: bytes | None = None  # JSON
     transfer: Transfer | None = None
     payload: bytes | None = None
 

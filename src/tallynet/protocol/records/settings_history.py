@@ -209,6 +209,11 @@ class SettingsHistory:
                 settings = apply_changes(settings, order.changes)
             yield settings
 
+    @cached_property
+    def lowest_quorum_percent(self) -> int:
+        """Of the newest round, and of the next one, to which pending orders may apply."""
+        return min(settings.quorum_percent for settings in self.iterate_planned_settings())
+
     def compute_first_retained_round(self, last_final_round: int) -> int:
         """The result never falls as `last_final_round` rises."""
         period = self._find_period(last_final_round + 1)

@@ -173,7 +173,7 @@ class FleetAcceptor(DurableAcceptor):
         if decision.cluster_version:
             raise RemoteProtocolError("the decision sets cluster_version")
         check_verdicts(self._verifier.keyring, epoch.registry, decision)
-        check_phone_changes(epoch, decision)
+        check_phone_changes(epoch, decision, self._verifier.keyring.settings.lowest_quorum_percent)
         check_ledger_changes(epoch, decision, self._load_layout)
         if not isinstance(outcome, Final):
             return None

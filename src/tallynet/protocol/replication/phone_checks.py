@@ -7,7 +7,7 @@ from tallynet.protocol.records.decision import Decision, Final
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 
-def check_phone_changes(epoch: Epoch, decision: Decision) -> None:
+def check_phone_changes(epoch: Epoch, decision: Decision, lowest_quorum_percent: int) -> None:
     """Raise `RemoteProtocolError` for a change that no correct proposer makes."""
     if (changes := decision.phones) is None:
         return
@@ -27,6 +27,6 @@ def check_phone_changes(epoch: Epoch, decision: Decision) -> None:
         raise RemoteProtocolError(f"round {epoch.round_number} is too early to expire a phone")
     if not expired <= registry.phones - outcome.participants:
         raise RemoteProtocolError("the decision expires a participant, or a peer that is no phone")
-    quorum = compute_fraction(len(registry.members) - len(expired), settings.quorum_percent)
+    quorum = compute_fraction(len(registry.members) - len(expired), lowest_quorum_percent)
     if 2 * max(quorum, len(registry.acceptors)) <= len(registry.members):
         raise RemoteProtocolError(f"without {len(expired)} phones, a minority would be a quorum")

@@ -12,6 +12,17 @@ from tallynet.runtime.api.diagnosis import attach_diagnosis
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.driver import Driver
 
+_SETTING_NAMES = (
+    "probe_count",
+    "class_count",
+    "averaged_probe_count",
+    "minimum_label_votes",
+    "straggler_timeout_seconds",
+    "target_timeout_seconds",
+    "cluster_version",
+    "task_digest",
+)
+
 
 def collect_peer_status(driver: Driver) -> PeerStatus:
     status, requests = driver.get_status(), driver.requests
@@ -38,15 +49,13 @@ def build_peer_status(
     return PeerStatus(
         **msgspec.structs.asdict(status),
         intermittent=directory.config.member.is_intermittent,
-        probe_count=settings.probe_count,
-        class_count=settings.class_count,
-        averaged_probe_count=settings.averaged_probe_count,
-        minimum_label_votes=settings.minimum_label_votes,
-        straggler_timeout_seconds=settings.straggler_timeout_seconds,
-        target_timeout_seconds=settings.target_timeout_seconds,
-        cluster_version=settings.cluster_version,
-        task_digest=settings.task_digest,
         genesis_digest=directory.genesis_digest.hex(),
-        has_accuracy_probes=bool(settings.has_accuracy_probes),
+        **select_status_settings(settings),
         **fields,
     )
+
+
+def select_status_settings(settings: Settings) -> dict[str, Any]:
+    """Return the fields of `PeerStatus` that are settings."""
+    fields = {name: getattr(settings, name) for name in _SETTING_NAMES}
+    return fields | {"has_accuracy_probes": bool(settings.has_accuracy_probes)}

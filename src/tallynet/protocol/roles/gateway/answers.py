@@ -16,6 +16,7 @@ STATUS_CODES = {
     "not_permitted": 403,
     "unknown_route": 404,
     "unknown_task": 404,
+    "missing_task_file": 404,  # the `Retry-After` of a 503 would also delay the phone's votes
     "timeout": 408,
     "round_not_open": 409,
     "round_closed": 409,

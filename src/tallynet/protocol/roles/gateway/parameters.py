@@ -18,6 +18,7 @@ class Parameters(Struct, frozen=True):
     after: _Index = 0
     base: _Flag = 0
     decided: _Flag = 0
+    settings: _Flag = 0
     backlog: _Positive | None = None
     payload: str = ""
     offset: _Index = 0

@@ -194,11 +194,15 @@ class Routes:
         parameters, status = request.parameters, self._view.get_status()
         oldest_round = status.last_final_round - parameters.backlog + 1 if parameters.backlog else 0
         round_number = max(parameters.after + 1, oldest_round)
+        is_final = round_number <= status.last_final_round
+        sections: dict[str, Any] = {"status": status}
+        if parameters.settings:
+            settings = self._history.get_settings(round_number + is_final)
+            sections["settings"] = msgspec.json.encode(settings)
         if round_number > status.last_decided_round:
             self._check_availability()
-            self._send_body(request, 200, status=status)
+            self._send_body(request, 200, **sections)
             return
-        sections: dict[str, Any] = {"status": status}
         is_next = round_number == parameters.after + 1
         # No later final round exists to which `backlog` could skip.
         may_skip = parameters.backlog is not None and round_number >= status.last_final_round
@@ -210,7 +214,6 @@ class Routes:
                 transfer = replace(transfer, offset=min(parameters.offset, transfer.size))
             sections |= {"transfer": transfer, "payload": payload[transfer.offset :]}
         send_certificate: CertificateCallback = partial(self._send_certificate, request, **sections)
-        is_final = round_number <= status.last_final_round
         if not is_final:  # a server that is cut off would hide that the round has become final
             self._check_availability()
         if (certificate := self._results.find_certificate(round_number, is_final)) is not None:
@@ -292,7 +295,7 @@ class Routes:
         self._task_limiter.take_token(None, self._clock.now)
         max_bytes = MAX_PACED_TASK_PART_BYTES if self._pacer.is_limited else MAX_PART_BYTES
         if (part := self._task_files.store.read_part(file_digest, offset, max_bytes)) is None:
-            raise RefusalError("unavailable", "this server is fetching the task's file")
+            raise RefusalError("missing_task_file", "this server is fetching the task's file")
         if (refusal := self._pacer.reserve_uplink(len(part))) is not None:
             raise refusal
         transfer = Transfer(0, file.file_size, file_digest, offset)

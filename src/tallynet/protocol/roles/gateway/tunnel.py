@@ -79,6 +79,7 @@ class Tunnel:
 
     def send_message(self, destination: int, content: Content) -> None:
         if (intermediary := self._select_intermediary(destination)) is not None:
+            content = replace(content, chain_tag=self._history.get_chain_tag(content.height))
             fields = (self._index, destination, encode_value(content))
             signature = self._key.create_signature(self._build_signed_bytes(*fields))
             message = TunneledMessage(self._history.height, *fields, signature)
@@ -109,10 +110,17 @@ class Tunnel:
             content = _DECODER.decode(message.content)
         except msgspec.DecodeError as error:
             raise RemoteProtocolError(f"the content from server {source}: {error}") from error
+        if self._is_from_other_chain(content):
+            return
         self._routes[source] = _Route(
             sender, self._clock.now + self._timing.ping_timeout_seconds, True
         )
         deliver(source, content)
+
+    def _is_from_other_chain(self, content: Content) -> bool:
+        """An intermediary from before a fork agrees with both chains, so it cannot compare them."""
+        history, height = self._history, content.height
+        return 0 < height <= history.height and content.chain_tag != history.get_chain_tag(height)
 
     def _select_intermediary(self, destination: int) -> int | None:
         """Choose at random, which also spreads the load over the thin links of the acceptors."""

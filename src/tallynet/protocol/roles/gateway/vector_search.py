@@ -26,12 +26,20 @@ def answer_vector_request(
     sender: int,
     request: PhoneVectorRequest,
 ) -> None:
-    """`is_pending` takes the voter and the vote id."""
+    """`is_pending` takes the voter and the vote id.
+
+    A gateway's upload can still be in transit, so a denial binds this peer as a delegate.
+    """
     voter, vote_id = request.voter, request.vote_id
     stores = (states.get_store(height).fragment_store for height in _list_heights(history))
-    has_vector = is_pending(voter, vote_id) or any(
-        vote_id in store.list_vote_ids(voter) for store in stores
+    state = states.get_state(history.height)
+    has_vector = (
+        is_pending(voter, vote_id)
+        or any(vote_id in store.list_vote_ids(voter) for store in stores)
+        or (state is not None and state.reconstruction.has_dispersed_vote(voter, vote_id))
     )
+    if not has_vector:
+        states.get_store(history.height).denied_votes.add((voter, vote_id))
     reply = PhoneVectorReply(history.height, voter, vote_id, has_vector)
     environment.outbox.send_message(sender, reply)
 

@@ -306,7 +306,9 @@ class RemovalPolicy:
         has_intermittent_peers, removed_count, _, expired_count = self._recent_removals
         earlier_count = removed_count + expired_count
         remaining_count = len(self._registry.indices - peers)
-        quorum = compute_fraction(remaining_count, self._settings.quorum_percent)
+        quorum = compute_fraction(
+            remaining_count, self._history.keyring.settings.lowest_quorum_percent
+        )
         total_count = remaining_count + len(silent) + earlier_count
         if not has_intermittent_peers or 2 * max(quorum, reachable_count) > total_count:
             return ""

@@ -106,6 +106,9 @@ class FragmentReconstruction:
         """Keep a vote that this peer disperses, so that it need not be rebuilt."""
         self._dispersed[voter, vote_id] = fragments
 
+    def has_dispersed_vote(self, voter: int, vote_id: VoteId) -> bool:
+        return (voter, vote_id) in self._dispersed
+
     def discard_vote(self, voter: int, vote_id: VoteId) -> None:
         self._dispersed.pop((voter, vote_id), None)
 

@@ -62,6 +62,8 @@ class VoteStore:
         self.fragment_store = fragment_store
         self.epoch = epoch
         self.custody = Custody(history, epoch)
+        # Vectors of phones that this peer has denied having. See roles/gateway/vector_search.py.
+        self.denied_votes: set[VoteKey] = set()
         self._on_change: Callable[[], None] = lambda: None
         self._history = history
         self._closed_sets: dict[int, Admissions | None] = {}  # None: the disk has none
