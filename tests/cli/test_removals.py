@@ -15,11 +15,10 @@ from tallynet.cluster.removals import list_stranded_peers
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.embedding import EmbeddedPeer
 from tallynet.phone.directory import ADDRESS_LIST_NAME
-from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.environment.timing import DEFAULT_TIMING, Timing
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Table
 from tallynet.protocol.peer import Peer
-from tallynet.protocol.services.membership import removal_batches
 from tallynet.runtime.api.bodies import EnrollmentKeyEntry, MemberEntry
 from tallynet.runtime.documents import read_document
 from tallynet.voter_protocol.statements import ServerList
@@ -74,7 +73,7 @@ def run_new_server(cluster, directory, port, is_only_gateway=False):
 
 
 def test_dropped_removal_is_not_reported_as_applied(create_running_cluster, monkeypatch):
-    monkeypatch.setattr(removal_batches, "REMOVAL_LIFETIME_SECONDS", 1)
+    monkeypatch.setitem(vars(DEFAULT_TIMING), "submission_lifetime_seconds", 1)
     cluster = create_running_cluster(3)
     directory = cluster.get_peer_directory(cluster.peers[0])
     run_command("cluster", "stop", cluster.directory, "--peer", 0)
@@ -95,7 +94,7 @@ def test_dropped_confirmation_is_not_reported_as_recorded(create_running_cluster
         peer.wait_until_ready(HANG_TIMEOUT_SECONDS)
         assert "a decision has recorded" in submit_removals(cluster, directory, 1, 2)
         stop_cluster(cluster.select_peers([1, 2]))
-        monkeypatch.setattr(removal_batches, "REMOVAL_LIFETIME_SECONDS", 1)
+        monkeypatch.setitem(vars(DEFAULT_TIMING), "submission_lifetime_seconds", 1)
 
         output = submit_removals(cluster, directory, 1, 2, "--confirm-loss", exit_code=1)
 

@@ -67,7 +67,7 @@ def test_tables_list_each_state_and_outcome():
     assert [row[0] for row in read_table("outcome")] == [outcome.name for outcome in Outcome]
 
 
-def test_table_lists_each_timeout_that_is_a_module_constant():
+def test_no_timeout_is_a_module_constant():
     pattern = re.compile(
         r"\w*(TIMEOUT|LEASE|LIFETIME|RETENTION|RENEWAL|HOLD|RETRY|BACKOFF)\w*_SECONDS"
     )
@@ -79,4 +79,4 @@ def test_table_lists_each_timeout_that_is_a_module_constant():
         if pattern.fullmatch(name)
     }
 
-    assert constants == {(name, float(value)) for name, value, _ in read_table("constant")}
+    assert constants == set()

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tallynet.protocol.environment.timing import DEFAULT_TIMING
 from tallynet.protocol.messages.dispersal import Receipts
 from tallynet.protocol.roles.gateway import collector, phone_votes, uploads
 from tallynet.protocol.roles.gateway.answers import STATUS_CODES, RefusalError
@@ -192,13 +193,16 @@ def test_vote_arrives_in_parts():
     assert send_part(5, 9, server=1) == 0
     assert [send_part(5, 9), send_part(9, 12, variant=1), send_part(9, 12)] == [9, 0, 0]
     assert send_part(0, 5) == 5
-    fleet.advance_time(uploads.UPLOAD_LEASE_SECONDS + 1)
+    fleet.advance_time(DEFAULT_TIMING.submission_lifetime_seconds + 1)
     assert [send_part(5, 9), send_part(0, 9), send_part(9, None)] == [0, 9, "200"]
 
 
 def test_partial_uploads_are_bounded(monkeypatch):
     monkeypatch.setattr(uploads, "MAX_STORED_BYTES", 10_000)
-    store, transfer = uploads.PartialUploads(), Transfer.describe_payload(bytes(5_000), 0)
+    store, transfer = (
+        uploads.PartialUploads(DEFAULT_TIMING),
+        Transfer.describe_payload(bytes(5_000), 0),
+    )
     for voter in range(10):
         store.add_part(voter, transfer, bytes(4_000), now=0)
     offsets = [store.add_part(voter, transfer, b"", now=0).offset for voter in (9, 8, 0)]

@@ -128,7 +128,7 @@ def test_seed_passes_with_a_few_pages_for_each_tally(monkeypatch, seed):
 def test_pending_removals_of_ten_full_requests_fit_in_a_frame():
     """The sizes are not scaled, so the test omits the signing of the 500,000 removals."""
     peer = start_network(3).nodes[0].process.peer
-    batches = RemovalBatches(peer._clock, peer._history)
+    batches = RemovalBatches(peer._clock, peer._identity.timing, peer._history)
     for start in range(100_000, 600_000, 50_000):
         batches.add_batch([Removal(i, bytes(64), bytes(32)) for i in range(start, start + 50_000)])
     request = requested_batches.attach_batches(ChangeRequest(1, [], []), batches.prepare_request())

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.timing import DEFAULT_TIMING
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
     DispersalSplit,
@@ -16,7 +17,6 @@ from tallynet.protocol.messages.dispersal import (
 )
 from tallynet.protocol.placement.delegation import list_late_delegates
 from tallynet.protocol.records.serialization import RemoteProtocolError
-from tallynet.protocol.services.dispersal.upload_bases import RETENTION_SECONDS
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -53,7 +53,7 @@ def start_second_round(is_similar=True):
         FIXED_RATES,
         probe_count=PROBE_COUNT,
         class_count=300,
-        straggler_timeout_seconds=2 * RETENTION_SECONDS,
+        straggler_timeout_seconds=2 * DEFAULT_TIMING.submission_lifetime_seconds,
     )
     set_votes(simulation, 1, is_similar)
     run_round(simulation, range(PEER_COUNT))
@@ -159,7 +159,7 @@ def test_vote_is_not_sent_ahead_once_it_has_failed_to_predict_the_next():
 
 def test_base_that_was_sent_ahead_expires():
     simulation = start_second_round()
-    simulation.scheduler.advance_time(RETENTION_SECONDS)
+    simulation.scheduler.advance_time(DEFAULT_TIMING.submission_lifetime_seconds)
     delegates = await_last_vote(simulation)
 
     def count_bases():
@@ -170,7 +170,7 @@ def test_base_that_was_sent_ahead_expires():
         )
 
     assert count_bases() == 2
-    simulation.scheduler.advance_time(RETENTION_SECONDS)
+    simulation.scheduler.advance_time(DEFAULT_TIMING.submission_lifetime_seconds)
     assert count_bases() == 0
 
 

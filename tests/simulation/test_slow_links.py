@@ -171,7 +171,7 @@ def test_warm_up_waits_longer_after_a_slow_proposal():
         delays.append(simulation.scheduler.now - start_time)
 
     timing = simulation.scenario.timing
-    assert delays[0] <= timing.warm_up_delay_seconds < timing.transfer_timeout_seconds < delays[1]
+    assert delays[0] <= timing.warm_up_delay_seconds < timing.ping_timeout_seconds < delays[1]
 
 
 def test_low_bandwidth_holder_uploads_a_vote_that_is_too_large_to_batch(monkeypatch):

@@ -273,7 +273,7 @@ def test_consumers_that_lack_an_increment_request_it_at_once():
     assert len(run_round(simulation, last_voters).counted) == PEER_COUNT
 
     assert simulation.count_marks()[Mark.INCREMENT_MISSED]
-    assert simulation.scheduler.now < start_time + FIXED_RATES.transfer_timeout_seconds
+    assert simulation.scheduler.now < start_time + FIXED_RATES.ping_timeout_seconds
     check_no_single_vote_is_shown(messages)
 
 

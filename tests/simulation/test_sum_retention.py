@@ -6,13 +6,13 @@ import pytest
 
 from tallynet.protocol.chain import vote_erasure
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.timing import DEFAULT_TIMING
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table, VoteState
 from tallynet.protocol.messages.blobs import BlobReply, BlobRequest
 from tallynet.protocol.messages.tallying import RestoreRequest
 from tallynet.protocol.records import manifest as manifests
 from tallynet.protocol.records.blob import WHOLE
-from tallynet.protocol.services.dispersal.upload_bases import RETENTION_SECONDS
 from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.stored_sums import read_blob_indices
@@ -139,7 +139,7 @@ def test_delegates_forget_the_votes_of_a_final_round():
     run_round(simulation, range(8))
     wait_for_sums(simulation)
     assert count_bases()  # the checkpoint has left them for the next round
-    simulation.scheduler.advance_time(RETENTION_SECONDS)
+    simulation.scheduler.advance_time(DEFAULT_TIMING.submission_lifetime_seconds)
     assert not count_bases()
 
 

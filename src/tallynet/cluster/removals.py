@@ -175,7 +175,7 @@ def _check_pending_batch(status: PeerStatus, progress: BatchProgress, is_expired
     if pending is None or (pending.state in ("accepted", "blocked") and not progress.is_recorded):
         message = (
             f"{subject} has not taken effect, and peer {status.peer} has dropped it: the operator "
-            "key was rotated, the peer has restarted, or 10 minutes have passed. Submit it again; "
+            "key was rotated, the peer has restarted, or 9 minutes have passed. Submit it again; "
             "after a rotation, sign it again first"
         )
         raise OperatorError(append_fault(message, status))

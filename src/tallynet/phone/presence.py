@@ -4,19 +4,15 @@ from collections.abc import Callable
 
 from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS
 from tallynet.phone.session import Session
-from tallynet.protocol.roles.gateway.presence import (
-    AWAITED_HOLD_SECONDS,
-    MAX_HOLD_SECONDS,
-    RENEWAL_SECONDS,
-)
+from tallynet.protocol.environment.timing import DEFAULT_TIMING
 from tallynet.voter_protocol.bodies import Body, Status, require_section
 from tallynet.voter_protocol.certificates import VerificationError
 from tallynet.voter_protocol.statements import NO_DIGEST, Freshness, Presence
 
 ANSWER_TIMEOUT_SECONDS = 4.0  # beyond the time for which a server holds the request
-# The same while a round waits for this phone. Its lease ends `RENEWAL_SECONDS` after that time, and
+# The same while a round waits for this phone. Its lease ends one ping timeout after that time, and
 # the request to another server must arrive before.
-AWAITED_ANSWER_TIMEOUT_SECONDS = RENEWAL_SECONDS / 2
+AWAITED_ANSWER_TIMEOUT_SECONDS = DEFAULT_TIMING.ping_timeout_seconds / 2
 
 
 class PresenceWatch:
@@ -48,9 +44,9 @@ class PresenceWatch:
             decided = seen.last_decided_round - seen.last_final_round
             query = {"after": seen.last_final_round, "decided": decided, "attempt": seen.attempt}
             is_awaited = not decided and voted_round <= seen.last_final_round
-            timeout_seconds = MAX_HOLD_SECONDS + ANSWER_TIMEOUT_SECONDS
-            if is_awaited:
-                timeout_seconds = AWAITED_HOLD_SECONDS + AWAITED_ANSWER_TIMEOUT_SECONDS
+            timeout_seconds = DEFAULT_TIMING.compute_hold_duration(is_awaited) + (
+                AWAITED_ANSWER_TIMEOUT_SECONDS if is_awaited else ANSWER_TIMEOUT_SECONDS
+            )
         status = None
         try:
             request = Body(signed=session.sign_statement(presence))

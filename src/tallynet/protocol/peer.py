@@ -34,7 +34,7 @@ from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.environment.environment import Environment, Identity
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.outbox import PeerOutbox
-from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.environment.timing import DEFAULT_TIMING, Timing
 from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
 from tallynet.protocol.inbox import Inbox
 from tallynet.protocol.interface import (
@@ -82,7 +82,6 @@ from tallynet.protocol.services.voter_leases import VoterLeases
 from tallynet.tally.labels import Labels
 from tallynet.voter_protocol.keys import SigningKey
 
-DEFAULT_TIMING = Timing()
 _CATCH_UP_TYPES = (Ping, Heartbeat, FreshnessRequest, JoinRequest, HistoryRequest, LabelsRequest)
 
 

@@ -15,6 +15,7 @@ from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.diagnosis import DIVERGENCE_REASON
 from tallynet.protocol.driver import TIMER_RESOLUTION_SECONDS, PeerDriver
+from tallynet.protocol.environment.timing import DEFAULT_TIMING
 from tallynet.protocol.interface import Cause, Job, Status, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import (
@@ -23,7 +24,7 @@ from tallynet.protocol.messages.frames import (
     encode_frames,
 )
 from tallynet.protocol.messages.monitoring import Heartbeat
-from tallynet.protocol.peer import DEFAULT_TIMING, Peer
+from tallynet.protocol.peer import Peer
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.roles.gateway.answers import Answer

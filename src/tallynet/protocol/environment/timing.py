@@ -48,7 +48,8 @@ class Timing:
     tick_interval_seconds: float = 0.5
     # The silence after which a peer that waits asks for its cause.
     ping_interval_seconds: float = 2.0
-    # A low-bandwidth link queues up to 2 s, so a shorter timeout would suspect healthy peers.
+    # How long a running peer may take to deliver a message that is due. A low-bandwidth link
+    # queues up to 2 s, so a shorter timeout would suspect healthy peers.
     ping_timeout_seconds: float = 4.0
     # Each peer reports to its parent in the relay tree at this interval.
     heartbeat_interval_seconds: float = 10.0
@@ -91,6 +92,8 @@ class Timing:
     measurement_interval_seconds: float = 3_600.0
     # How long a server must be absent before others store its share.
     repair_delay_seconds: float = 600.0
+    # How long a peer keeps a submission that it has only in memory. docs/security.md relies on it.
+    submission_lifetime_seconds: float = 540.0
 
     def __post_init__(self) -> None:
         for names in _ASCENDING_SEQUENCES:
@@ -111,20 +114,26 @@ class Timing:
         """A voter renews its lease so often that its leader never has to ping it."""
         return self.compute_ping_interval(lease_age_seconds) / 2
 
+    def compute_hold_duration(self, is_awaited: bool) -> float:
+        """Return how long a gateway holds a phone's request. Its answer then acts as a ping.
+
+        The lease of a phone for which a round waits ends with the timeout of that ping.
+        """
+        if is_awaited:
+            return self.outage_timeout_seconds - self.ping_timeout_seconds
+        return self.demand_lease_seconds
+
     @property
     def initial_hedge_timeout_seconds(self) -> float:
         """How long a peer that has a standby may take to answer, without measured round trips."""
         return self.ping_timeout_seconds / 4
 
     @property
-    def transfer_timeout_seconds(self) -> float:
-        """How long an upload, fragments, a task output or a proposal's next chunk may take."""
-        return self.ping_timeout_seconds
-
-    @property
     def outage_timeout_seconds(self) -> float:
-        """How long an absent peer is expected back: an outage of 6 s, and 3 s for a new dial."""
-        return 1.5 * (self.ping_interval_seconds + self.ping_timeout_seconds)
+        """How long a silent peer is expected back: 1 s to its next renewal, an outage of 6 s, and
+        3 s for a new dial."""
+        detection_seconds = self.ping_interval_seconds + self.ping_timeout_seconds
+        return self.compute_renewal_interval(0) + 1.5 * detection_seconds
 
     @property
     def max_request_gap_seconds(self) -> float:
@@ -135,3 +144,6 @@ class Timing:
     def failover_timeout_seconds(self) -> float:
         """How long a backup needs to take over a role and to report."""
         return 2 * self.takeover_delay_seconds
+
+
+DEFAULT_TIMING = Timing()

@@ -10,7 +10,6 @@ from tallynet.protocol.records.cell_log import Admissions, NewVoteId
 
 Nonce = Annotated[bytes, Meta(min_length=32, max_length=32)]
 RoundNumber = Annotated[int, Meta(ge=1, le=2**31 - 1)]
-PRESENCE_LEASE_SECONDS = 10.0  # for which a round waits for a phone that has fallen silent
 
 
 class PhoneAdmitRequest(AttemptMessage, tag=110):

@@ -1,6 +1,7 @@
 """Chooses the ballots of one log, and delays them so that one of two duelling leaders finishes."""
 
 import math
+from collections.abc import Callable
 from random import Random
 
 from tallynet.consensus.messages import Ballot
@@ -9,7 +10,7 @@ from tallynet.protocol.environment.environment import Environment
 
 class Ballots:
     def __init__(
-        self, environment: Environment, random: Random, first_backoff_seconds: float
+        self, environment: Environment, random: Random, get_first_backoff: Callable[[], float]
     ) -> None:
         self._clock = environment.clock
         self._index = environment.identity.index
@@ -18,8 +19,14 @@ class Ballots:
         self._random = random
         self.start_time = -math.inf  # the earliest for the next ballot
         self._highest_counter = 0
-        self._backoff = self._first_backoff = first_backoff_seconds
+        self._get_first_backoff = get_first_backoff
+        self._backoff_factor = 1.0
         self._was_preempted = False
+
+    @property
+    def _backoff(self) -> float:
+        seconds = self._backoff_factor * self._get_first_backoff()
+        return min(seconds, self._timing.job_timeout_seconds)
 
     def create_ballot(self, promised: Ballot) -> Ballot:
         """Return a ballot above `promised`, and above each one that has preempted this process."""
@@ -54,8 +61,9 @@ class Ballots:
         if is_duel:
             self.delay_ballot()
             self.start_time += min_delay
-        self._backoff = min(2 * self._backoff, self._timing.job_timeout_seconds)
+        if self._backoff < self._timing.job_timeout_seconds:
+            self._backoff_factor *= 2
         self._was_preempted = True
 
     def reset_backoff(self) -> None:
-        self._backoff = self._first_backoff
+        self._backoff_factor = 1.0

@@ -2,8 +2,8 @@
 
 The leader cannot dial it, and an idle voter does not notice a broken connection before its next
 heartbeat. So near the quorum, the leader asks the missing voters for a *lease*. Each renews it
-every second with all its connected leaders, which also exposes a broken connection. A voter that
-misses a renewal is awaited for `outage_timeout_seconds`.
+every second with all its connected leaders, which also exposes a broken connection. A voter is
+awaited for `outage_timeout_seconds` after its last renewal.
 
 The state belongs to an attempt, and outlives a checkpoint. See journal/decisions/voter-leases.md.
 """
@@ -57,7 +57,7 @@ class VoterLeases:
         interval = self._timing.compute_renewal_interval(0)
         if due_time is None or self._detector.was_heard_since(voter, due_time + interval):
             return None
-        return due_time + self._timing.outage_timeout_seconds
+        return due_time - interval + self._timing.outage_timeout_seconds
 
     def request_leases(self, voters: PeerSet) -> None:
         """Call it on every tick of a leader that awaits `voters`, once the quorum is near."""

@@ -9,9 +9,9 @@ from typing import TypeVar
 
 import msgspec
 
+from tallynet.protocol.environment.timing import DEFAULT_TIMING
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import VoteResult, VoteState
-from tallynet.protocol.peer import DEFAULT_TIMING
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.roles.voter.voter import Vote

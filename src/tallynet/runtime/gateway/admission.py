@@ -19,7 +19,8 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from tallynet.protocol.roles.gateway.answers import RETRY_AFTER_SECONDS, Answer, RefusalError
+from tallynet.protocol.environment.timing import DEFAULT_TIMING
+from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.protocol.roles.gateway.routes import ROUTES
 from tallynet.runtime.gateway.channel import Channel, ConnectionOrder, PhoneAnswer, PhoneRequest
@@ -145,7 +146,7 @@ class Admission:
 
     def _reserve_retry_delay(self) -> int:
         now = time.monotonic()
-        delay = max(self._retry_time + 1 / RETURN_RATE - now, RETRY_AFTER_SECONDS)
+        delay = max(self._retry_time + 1 / RETURN_RATE - now, DEFAULT_TIMING.retry_delay_seconds)
         delay = min(delay, MAX_RETRY_AFTER_SECONDS)
         self._retry_time = now + delay
         return round(delay)

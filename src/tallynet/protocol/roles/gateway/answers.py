@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
+from tallynet.protocol.environment.timing import DEFAULT_TIMING
 from tallynet.voter_protocol.certificates import Signed
 
 STATUS_CODES = {
@@ -29,7 +30,6 @@ STATUS_CODES = {
     "overloaded": 503,
     "unavailable": 503,
 }
-RETRY_AFTER_SECONDS = 2
 
 
 class Answer(NamedTuple):
@@ -39,10 +39,15 @@ class Answer(NamedTuple):
 
 
 class RefusalError(Exception):
-    def __init__(self, code: str, message: str, retry_after_seconds: int = RETRY_AFTER_SECONDS):
+    def __init__(
+        self,
+        code: str,
+        message: str,
+        retry_after_seconds: float = DEFAULT_TIMING.retry_delay_seconds,
+    ):
         super().__init__(f"{code}: {message}")
         status_code = STATUS_CODES[code]
-        delay = retry_after_seconds if status_code in (429, 503) else None
+        delay = round(retry_after_seconds) if status_code in (429, 503) else None
         self.answer = Answer(status_code, str(self).encode(errors="replace"), delay)
 
 

@@ -35,7 +35,6 @@ from tallynet.voter_protocol.statements import (
     decode_statement,
 )
 
-CERTIFICATE_TIMEOUT_SECONDS = 10.0
 # Later requests are refused at once, so those that wait keep their latency under overload.
 MAX_WAITING_COUNT = 1_024
 # Slow servers cannot finish that many in time, and would spend their work on requests that expire.
@@ -158,12 +157,12 @@ class CertificateCollector:
             return
         self._scan_time = self._clock.now + self._timing.tick_interval_seconds / 2
         for subject, collection in list(self._collections.items()):
-            if self._clock.now < collection.start_time + CERTIFICATE_TIMEOUT_SECONDS:
+            if self._clock.now < collection.start_time + self._timing.outage_timeout_seconds:
                 collection.send_requests()
                 continue
             message = (
                 f"{len(collection.signatures)} servers have signed within "
-                f"{CERTIFICATE_TIMEOUT_SECONDS:g} s; a certificate needs "
+                f"{self._timing.outage_timeout_seconds:g} s; a certificate needs "
                 f"{self._view.server_list.quorum} that agree"
             )
             self.finish_collection(subject, RefusalError("unavailable", message))

@@ -8,16 +8,13 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.messages.gateway import PRESENCE_LEASE_SECONDS, RunningPhones
+from tallynet.protocol.messages.gateway import RunningPhones
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.proposer_reports import ProposerReporter
 from tallynet.voter_protocol.bodies import Status
 from tallynet.voter_protocol.statements import Presence
 
-RENEWAL_SECONDS = 4.0  # from an answer to the phone's next request
-# A phone for which no round waits is asked to repeat its request less often.
-AWAITED_HOLD_SECONDS, MAX_HOLD_SECONDS = PRESENCE_LEASE_SECONDS - RENEWAL_SECONDS, 20.0
 REPORT_INTERVAL_SECONDS = 0.2  # the least between two changes
 
 
@@ -37,6 +34,7 @@ class PhonePresence:
         is_ready: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
+        self._timing = environment.identity.timing
         self._history = history
         self._view = view
         self._is_ready = is_ready
@@ -55,8 +53,8 @@ class PhonePresence:
         if (old := self._phones.get(voter)) is not None and old.send_status is not None:
             old.send_status()
         is_awaited = presence.voted_round <= status.last_decided_round == status.last_final_round
-        seconds = AWAITED_HOLD_SECONDS if is_awaited else MAX_HOLD_SECONDS
-        deadline = now + (RENEWAL_SECONDS if send_status is None else seconds)
+        seconds = self._timing.compute_hold_duration(is_awaited)
+        deadline = now + (self._timing.ping_timeout_seconds if send_status is None else seconds)
         self._phones[voter] = _Phone(presence.voted_round, deadline, send_status)
         self._seen = (status, self._view.server_list.sequence)
         if not self._awaited:
@@ -74,20 +72,24 @@ class PhonePresence:
                 self._scan_phones(has_changed=seen != self._seen)
         phones = self._awaited
         if self._is_ready():
-            deadline = self._clock.now + PRESENCE_LEASE_SECONDS
+            deadline = self._clock.now + self._timing.outage_timeout_seconds
             self._restart_deadline = min(self._restart_deadline, deadline)
             if (registered := self._history.epoch.registry.phones) and (
                 not self._clock.check_deadline(self._restart_deadline)
             ):
                 phones = registered
-        self._reporter.report_phones(phones, REPORT_INTERVAL_SECONDS, PRESENCE_LEASE_SECONDS / 2.5)
+        self._reporter.report_phones(
+            phones, REPORT_INTERVAL_SECONDS, self._timing.outage_timeout_seconds / 2.5
+        )
 
     def _scan_phones(self, has_changed: bool) -> None:
         now, open_round = self._clock.now, self._history.epoch.round_number
         for voter, phone in list(self._phones.items()):
             if phone.send_status is not None and (has_changed or now >= phone.deadline):
                 phone.send_status()
-                self._phones[voter] = _Phone(phone.voted_round, now + RENEWAL_SECONDS)
+                self._phones[voter] = _Phone(
+                    phone.voted_round, now + self._timing.ping_timeout_seconds
+                )
             elif now >= phone.deadline:
                 del self._phones[voter]
         is_open = self._view.get_status().last_final_round + 1 == open_round

@@ -111,7 +111,7 @@ class Routes:
         self._task_limiter = RateLimiter(
             "parts of task files", TASK_PARTS_PER_SECOND, TASK_PART_BURST, "overloaded"
         )
-        self._uploads = PartialUploads()
+        self._uploads = PartialUploads(environment.identity.timing)
         self._pacer = LabelPacer(environment, history)
         self._phone_limiter = RateLimiter(
             "requests of a phone", PHONE_REQUESTS_PER_SECOND, PHONE_REQUEST_BURST

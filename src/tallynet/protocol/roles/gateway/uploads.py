@@ -6,10 +6,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tallynet.protocol.environment.timing import Timing
 from tallynet.voter_protocol.bodies import Transfer
 from tallynet.voter_protocol.fields import FormatError
 
-UPLOAD_LEASE_SECONDS = 600.0
 MAX_STORED_BYTES = 128 * 2**20  # beyond it, the upload that has been idle longest starts again
 _ENTRY_BYTES = 512  # so that empty uploads are bounded too
 
@@ -21,7 +21,8 @@ class _Upload(NamedTuple):
 
 
 class PartialUploads:
-    def __init__(self) -> None:
+    def __init__(self, timing: Timing) -> None:
+        self._timing = timing
         self._uploads: OrderedDict[int, _Upload] = OrderedDict()  # by voter, oldest first
         self._stored_bytes = 0
 
@@ -47,7 +48,9 @@ class PartialUploads:
                 raise FormatError("the payload does not have the payload_digest of its transfer")
             return bytes(data)
         transfer = replace(transfer, offset=len(data))
-        self._uploads[voter] = _Upload(transfer, data, now + UPLOAD_LEASE_SECONDS)
+        self._uploads[voter] = _Upload(
+            transfer, data, now + self._timing.submission_lifetime_seconds
+        )
         self._stored_bytes += _ENTRY_BYTES + len(data)
         return transfer
 

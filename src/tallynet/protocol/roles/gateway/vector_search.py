@@ -80,7 +80,7 @@ class VectorSearches:
         self, round_number: int, voter: int, vote_id: VoteId, callback: Callable[[bool], None]
     ) -> None:
         """Call `callback` once: with False if every source denies it while the round is open."""
-        deadline = self._clock.now + self._timing.transfer_timeout_seconds
+        deadline = self._clock.now + self._timing.ping_timeout_seconds
         search = _Search(
             round_number, self._polls.next_number, deadline, [], PendingRequest(self._detector)
         )

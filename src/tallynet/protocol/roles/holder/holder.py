@@ -126,7 +126,7 @@ class Holder:
             if state.has_partial_entry:
                 self._report_degraded_height(self._height)
             elif self._index in state.lacking_holders and self._fragment_deadline == math.inf:
-                self._fragment_deadline = self._clock.now + self._timing.transfer_timeout_seconds
+                self._fragment_deadline = self._clock.now + self._timing.ping_timeout_seconds
                 self._clock.schedule_check(self._fragment_deadline)
         self._report_last_votes()
 

@@ -32,11 +32,6 @@ from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.ballots import Ballots
 from tallynet.protocol.replication.election import Election
 
-# A leader that was late for a moment is preempted by its standby, which has given way again by
-# then. Every round of a large fleet has such a cell, and waits for it. See
-# journal/decisions/scale-real.md.
-FIRST_BACKOFF_SECONDS = 0.25
-
 
 class CellReplicator:
     def __init__(
@@ -62,7 +57,9 @@ class CellReplicator:
         self._election = election
         self._on_commit = on_commit
         self._leader: Leader | None = None
-        self._ballots = Ballots(environment, random, FIRST_BACKOFF_SECONDS)
+        # A leader that was late for a moment is preempted by its standby, which gives way again
+        # within a few round trips. See journal/decisions/scale-real.md.
+        self._ballots = Ballots(environment, random, lambda: detector.hedge_timeout_seconds)
         self._applied_length = 0
         self.has_adopted_log = False
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot

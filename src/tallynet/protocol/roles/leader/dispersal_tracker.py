@@ -182,7 +182,7 @@ class DispersalTracker:
             if not self._detector.watch_peer(announcer):
                 continue
             receipts = self._receipts[voter, vote_id]
-            timeout = self._timing.transfer_timeout_seconds
+            timeout = self._timing.ping_timeout_seconds
             if receipts.own_bitmap:
                 timeout = self._timing.ping_interval_seconds
             timeout += max(queue_delay, self._detector.delays.get_delay(announcer))

@@ -29,7 +29,7 @@ class LateVoterNotifier:
     def notify_voters(self, missing: PeerSet, voting_time: float) -> None:
         """Call it on every tick of the leader. `missing` have announced no vote."""
         epoch, cell, suspected = self._epoch, self._cell, self._detector.suspected
-        if self._clock.now < voting_time + self._timing.transfer_timeout_seconds:
+        if self._clock.now < voting_time + self._timing.ping_timeout_seconds:
             return  # in a burst, the links have no spare capacity
         missing = (missing & epoch.registry.acceptors) - suspected
         if 100 * (len(missing) - 1) > LATE_VOTER_PERCENT * len(cell.voters):

@@ -48,7 +48,7 @@ class CloseRequester:
     def send_requests(self) -> None:
         """Wake the cells' leaders, ask them to close, and tell them why the round is delayed."""
         voting_time = self._supervisor.start_times[Phase.VOTING]
-        is_delayed = self._clock.now >= voting_time + self._timing.transfer_timeout_seconds
+        is_delayed = self._clock.now >= voting_time + self._timing.ping_timeout_seconds
         progress = self._describer.describe_progress()
         has_progress_changed = (
             is_delayed

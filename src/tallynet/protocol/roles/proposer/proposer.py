@@ -121,7 +121,7 @@ class Proposer:
         self._poll_number = 0
         self._reported_log = Log()  # the newest that a promise has carried
         self._leader: Leader | None = None  # it has completed phase 1
-        self._ballots = Ballots(environment, random, self._timing.retry_delay_seconds)
+        self._ballots = Ballots(environment, random, lambda: self._timing.retry_delay_seconds)
         self._request_time = -math.inf  # of the last broadcast
         self._is_blocked = False
         self._mass_count = compute_fraction(len(self._epoch.registry.acceptors), MASS_FAULT_PERCENT)
@@ -239,7 +239,7 @@ class Proposer:
         """The sender of large labels answers pings late, and a new ballot would waste them."""
         timing, relay = self._timing, self._relay
         seconds = compute_chunk_wait(timing.initial_hedge_timeout_seconds, relay.tail_count)
-        is_timely = relay.delivery_seconds < min(seconds, timing.transfer_timeout_seconds)
+        is_timely = relay.delivery_seconds < min(seconds, timing.ping_timeout_seconds)
         return is_timely or relay.is_proposer_sending()
 
     def _renew_ballot(self) -> None:

@@ -74,7 +74,7 @@ class Supervisor:
         self._adoption_deadline = -math.inf  # for the decision of the proposer that has closed them
         self._early_close_time = math.inf  # since when a cell is closed without enough votes
         self.start_times = dict.fromkeys(Phase, math.inf)
-        self.running_phones = RunningPhoneReports(self._clock, self._epoch)
+        self.running_phones = RunningPhoneReports(environment, self._epoch)
         self.losses = LossReports(environment, self._epoch)
         self.blocked_leaders = BlockedLeaders(environment, detector, self._epoch)
 

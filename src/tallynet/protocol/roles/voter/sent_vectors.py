@@ -39,7 +39,7 @@ class SentVectors:
         if not (unanswered := self._list_sources() - self._stored_ids.keys()):
             return False
         if (key := (digest, self._history.height)) not in self._deadlines:
-            self._deadlines[key] = self._clock.now + self._timing.transfer_timeout_seconds
+            self._deadlines[key] = self._clock.now + self._timing.ping_timeout_seconds
             for height, holder in sorted(unanswered):
                 self._outbox.send_message(holder, VoteIdsRequest(self._history.height, height))
         if self._clock.now < self._deadlines[key]:

@@ -285,7 +285,7 @@ class Voter:
         return others if backup is None else others | PeerSet.from_indices([backup])
 
     def _request_admission(self, key: int | None, leader: int, digest: bytes) -> None:
-        delay = self._timing.transfer_timeout_seconds
+        delay = self._timing.ping_timeout_seconds
         delay += self._detector.delays.get_overload_delay(leader)
         if self._pending_request.is_due(leader, key, delay):
             request = AdmitRequest(

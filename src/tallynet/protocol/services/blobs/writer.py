@@ -184,7 +184,7 @@ class BlobWriter:
             max_bytes = min(self._windows.compute_window(p, peer) for p in (self._index, peer))
             chunk = cut_chunk(join_share(write.fragments, indices), indices, offset, max_bytes)
         # A repeat that overtakes the receipt would double the traffic on a slow link.
-        delay = self._timing.transfer_timeout_seconds + self._detector.delays.get_delay(peer)
+        delay = self._timing.ping_timeout_seconds + self._detector.delays.get_delay(peer)
         if write.pending_request.is_due(peer, (peer, indices or height, offset), delay):
             message = StoreBlob(height, write.round_number, write.blob_hash, chunk)
             self._outbox.send_message(peer, message)

@@ -18,9 +18,6 @@ from tallynet.tally.codec import VectorCodec
 from tallynet.tally.revision import decode_revision, encode_revision, is_closer_than_labels
 from tallynet.tally.vector import DecodeError, Vector, compute_vector_digest
 
-# A base is another peer's raw vote, so it is erased this long after its round's decision.
-RETENTION_SECONDS = 540.0
-
 
 class _Base(NamedTuple):
     height: int
@@ -33,6 +30,7 @@ class UploadBases:
 
     def __init__(self, environment: Environment, history: History) -> None:
         self._clock = environment.clock
+        self._timing = environment.identity.timing
         self._history = history
         self._round_number = history.epoch.round_number
         self._task = history.epoch.settings.task  # of `_bases`
@@ -53,7 +51,7 @@ class UploadBases:
         ) is None or base.height < self._history.epoch.round_height:
             self.add_base(route, self._history.epoch.round_height - 1, vote_id, vector)
             if not self._clock.now < self._expiry < math.inf:
-                self._expiry = self._clock.now + RETENTION_SECONDS
+                self._expiry = self._clock.now + self._timing.submission_lifetime_seconds
             self._clock.schedule_check(self._expiry)
 
     def has_base(self, route: tuple[int, int]) -> bool:
@@ -78,7 +76,7 @@ class UploadBases:
         history, epoch = self._history, self._history.epoch
         if self._round_number != epoch.round_number:
             self._round_number = epoch.round_number
-            self._expiry = self._clock.now + RETENTION_SECONDS
+            self._expiry = self._clock.now + self._timing.submission_lifetime_seconds
             self._remove_bases_below(history.list_heights(epoch.round_number - 1).start)
         if self._bases and self._expiry < math.inf and self._clock.check_deadline(self._expiry):
             self._expiry = math.inf

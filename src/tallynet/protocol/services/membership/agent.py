@@ -53,7 +53,7 @@ class MembershipAgent:
         self._first_answer_time = math.inf  # of any contact, while this peer joins
         self._joining: dict[int, _JoiningProcess] = {}
         self.phones = PendingPhones(environment.clock, history)
-        self._removals = RemovalBatches(environment.clock, history)
+        self._removals = RemovalBatches(environment.clock, environment.identity.timing, history)
         self._round_number = history.epoch.round_number
         self._round_time = -math.inf  # when this peer entered that round, unless it started in it
         self._key_orders: tuple[KeyOrder, ...] = ()

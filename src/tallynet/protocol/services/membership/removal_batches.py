@@ -11,6 +11,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.formatting import format_peers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.clock import Clock
+from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import CancelledRemovals, PendingRemovals
 from tallynet.protocol.messages.membership import RemovalReply
@@ -20,9 +21,6 @@ from tallynet.protocol.services.membership.removal_policy import (
     find_unsigned_leaving_peers,
 )
 from tallynet.protocol.services.membership.requested_batches import RequestedBatch
-
-# A removal that no decision has accepted is dropped after this many seconds.
-REMOVAL_LIFETIME_SECONDS = 600.0
 
 
 @dataclass
@@ -56,8 +54,9 @@ class RemovalBatches:
     Repeating a recorded confirmation would renew it for a server that has answered since.
     """
 
-    def __init__(self, clock: Clock, history: History) -> None:
+    def __init__(self, clock: Clock, timing: Timing, history: History) -> None:
         self._clock = clock
+        self._timing = timing
         self._history = history
         self._batches: list[_Batch] = []  # oldest first
 
@@ -115,7 +114,7 @@ class RemovalBatches:
         for batch in self._batches:
             if batch.checked_height != self._history.height:
                 self._update_batch(batch)
-        oldest_time = self._clock.now - REMOVAL_LIFETIME_SECONDS
+        oldest_time = self._clock.now - self._timing.submission_lifetime_seconds
         self._batches = [
             batch
             for batch in self._batches

@@ -80,10 +80,10 @@ class Relay:
 
     @property
     def delivery_seconds(self) -> float:
-        """The time since the last proposal began to arrive, up to the transfer timeout."""
+        """The time since the last proposal began to arrive, up to the ping timeout."""
         times = (item.start_time for item in self._broadcasts.values() if item.is_accept)
         seconds = self._clock.now - max(times, default=self._clock.now)
-        return min(seconds, self._timing.transfer_timeout_seconds)
+        return min(seconds, self._timing.ping_timeout_seconds)
 
     def start_broadcast(
         self,
@@ -161,7 +161,7 @@ class Relay:
 
     def is_proposer_sending(self) -> bool:
         """Return whether a proposer's next chunk is due here. Its answers wait behind the rest."""
-        start_time = self._clock.now - self._timing.transfer_timeout_seconds
+        start_time = self._clock.now - self._timing.ping_timeout_seconds
         return any(
             not broadcast.chunks.is_complete
             and broadcast.transfer_time > start_time

@@ -285,7 +285,7 @@ class FragmentReconstruction:
         if self._epoch.height < self._store.current_height:  # few slices mean large fragments
             spare_count = min(spare_count, slice_count // spare_count)
         count = max(1, spare_count + max(0, slice_count - len(rebuild.fragments)))
-        sources, delay = self._iterate_holders(rebuild), self._timing.transfer_timeout_seconds
+        sources, delay = self._iterate_holders(rebuild), self._timing.ping_timeout_seconds
         for peer in rebuild.search.select_recipients(
             sources, delay, count, self._store.is_round_open
         ):

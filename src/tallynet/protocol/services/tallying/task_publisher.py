@@ -113,7 +113,7 @@ class OutputPublisher:
                 self._deliver_locally(edge, job.output)
             # A request can cross the output in transit, so an early repeat is ignored.
             elif key not in self._queued_pages and self._request.is_due(
-                peer, key, self._timing.transfer_timeout_seconds
+                peer, key, self._timing.ping_timeout_seconds
             ):
                 job.transfers.add((peer, edge))
                 self._queued_pages.add(key)

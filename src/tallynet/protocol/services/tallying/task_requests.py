@@ -69,7 +69,7 @@ class InputRequester:
                 self.send_request(job, edge, substitute)  # it stops
         if not self._detector.watch_peer(executor):
             return
-        deadline = job.demand_start + self._timing.transfer_timeout_seconds
+        deadline = job.demand_start + self._timing.ping_timeout_seconds
         if increments is None or not job.is_substitute_allowed or self._clock.now >= deadline:
             self.send_request(job, edge, executor)
         elif job.requests[edge].is_due(executor, IncrementRequest):

@@ -46,7 +46,7 @@ class Download:
 
     def send_request(self, height: int, offset: int, window_bytes: int) -> None:
         source, max_bytes = self._sources[0], min(window_bytes, MAX_PART_BYTES)
-        timeout = self._timing.transfer_timeout_seconds + self._detector.delays.get_delay(source)
+        timeout = self._timing.ping_timeout_seconds + self._detector.delays.get_delay(source)
         self._reply_deadline = self._clock.now + timeout
         self._clock.schedule_check(self._reply_deadline)
         request = TaskFileRequest(height, self.file.file_digest, offset, max_bytes)
