@@ -76,6 +76,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Word boundaries, typed forms and prefixes](decisions/learning-words.md)
 - [Independent evidence for the ledger](decisions/ledger-evidence.md)
 - [Count votes where they lie: the ledger](decisions/ledger.md)
+- [What the gateways and the phones assume about their libraries](decisions/library-assumptions.md)
 - [Measuring uplinks](decisions/link-rates.md)
 - [Maintenance that loses nothing](decisions/maintenance.md) (superseded by [Blobs, their keepers, and the erasure of votes](decisions/blobs.md))
 - [The measurements of release 0.1.0](decisions/measurements-0.1.0.md)

@@ -112,6 +112,16 @@ def test_body_at_the_limit_passes(run_with_frontend, version):
     run_with_frontend(run_test)
 
 
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_no_session_ticket_is_issued(run_with_frontend, version):
+    async def run_test(endpoint):
+        endpoint.tls_context.maximum_version = version
+        assert await endpoint.read_status(build_put(b"Content-Length: 0")) == 200
+        assert not endpoint.writers[0].get_extra_info("ssl_object").session.has_ticket
+
+    run_with_frontend(run_test)
+
+
 def test_oversized_or_slow_body_is_refused(run_with_frontend, monkeypatch):
     async def run_test(endpoint):
         assert await endpoint.read_status(build_put(b"Content-Length: 1001")) == 413
