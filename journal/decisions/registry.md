@@ -30,7 +30,7 @@ relays and proposers: the phones' uplink rates then enter the choice of the fan-
 Phones also counted toward the tolerated loss of holders. Each of 7 servers therefore stored every vote whole, and one counted them all. From 1,000 phones on they no longer count. With 4,000 phones on 7 real servers, one run each, that alone took the largest disk
 from 358 to 93 MB and the largest memory from 422 to 242 MB; the servers' CPU times went from 26–39 s to 30–35 s. The price: until a fold has stored them, votes need 3 of 7 servers instead of 1. Smaller fleets keep the whole copies, which cost them little.
 
-The new cells moved one test's voter into the cell of the only relay, and its vote was no longer recovered. The old placement lost the same vote for another phone: a relay that misses under half of its children is not bypassed, so no poll reaches those holders.
+The new cells moved one test's voter into the cell of the only relay, and its vote was no longer recovered. The old placement lost the same vote for another phone: a relay that misses under half of its children is not bypassed, so no poll reaches those holders ([hang-710](../bugs/hang-710-relay-hides-a-released-holder.md), since fixed).
 
 ## Enrollment
 

@@ -65,7 +65,8 @@ def test_holder_with_partial_links_drops_no_vote(is_healed):
     assert set(phones) <= run_round(simulation, voters).counted.keys()
 
 
-def test_vote_is_recovered_when_one_holder_returns_long_after_the_abort():
+@pytest.mark.parametrize("reaches_relay", [True, False])
+def test_vote_is_recovered_when_one_holder_returns_long_after_the_abort(reaches_relay):
     simulation, servers, phones = start_fleet(12, 12, holders_per_cell=3)
     cell = simulation.chain.epoch.layout.get_cell(phones[0])
     voters = [phone for phone in phones if phone in cell.voters]
@@ -75,6 +76,9 @@ def test_vote_is_recovered_when_one_holder_returns_long_after_the_abort():
     admit_votes(simulation, others[:1])
     simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
     simulation.scheduler.advance_time(100)
+    layout = simulation.chain.epoch.layout
+    relay = layout.ranked[layout.tree.get_parent_node(layout.get_node(cell.holders[0]))]
+    cut_links(simulation, cell.holders[:1], [] if reaches_relay else [relay])  # hang-710
     start_peers(simulation, cell.holders[:1])
     simulation.scheduler.advance_time(20)
 

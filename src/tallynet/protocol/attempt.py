@@ -132,7 +132,14 @@ class Attempt:
             services.labels,
             history.load_released_layout,
         )
-        self.relay = Relay(environment, detector, epoch, self.fleet_acceptor, self._build_evidence)
+        self.relay = Relay(
+            environment,
+            detector,
+            epoch,
+            self.fleet_acceptor,
+            self._build_evidence,
+            released.is_holder,
+        )
         self._disperser = Disperser(
             environment,
             detector,

@@ -29,6 +29,10 @@ class ReleasedVotes:
         self._recoverable_voters = NO_PEERS
         self._incomplete_holders = NO_PEERS  # of the logged votes that have too few fragments
 
+    def is_holder(self, peer: int) -> bool:
+        """Return whether `peer` belongs to a released cell, and so can have a vote of it."""
+        return peer in self._holders
+
     def find_recoverable_voters(self, inventory: Inventory) -> PeerSet:
         self._examine_inventory(inventory)
         return self._recoverable_voters
@@ -69,6 +73,10 @@ class ReleasedVotes:
             and not self._has_earlier_removal(holders)
             for holders in {cell.rule.members for cell in self._iterate_cells()}
         )
+
+    @cached_property
+    def _holders(self) -> PeerSet:
+        return PeerSet.from_indices(p for cell in self._iterate_cells() for p in cell.rule.members)
 
     @cached_property
     def _holders_of_unlisted_votes(self) -> PeerSet:

@@ -55,6 +55,7 @@ class Relay:
         epoch: Epoch,
         acceptor: FleetAcceptor,
         build_evidence: Callable[[int], HandoverEvidence],
+        is_released_holder: Callable[[int], bool],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -66,7 +67,7 @@ class Relay:
         self._layout = epoch.layout
         self._acceptor = acceptor
         self._build_evidence = build_evidence
-        self._servers = RelayServers(environment, detector, epoch)
+        self._servers = RelayServers(environment, detector, epoch, is_released_holder)
         self._replies = RelayReplies(environment, epoch)
         self._fetcher = ChunkFetcher(environment, detector, epoch)
         self._broadcasts: dict[int, Broadcast] = {}  # the newest, by node

@@ -1,6 +1,7 @@
 """Selects the peer that serves each child node of a broadcast: its owner, or a substitute."""
 
 import itertools
+from collections.abc import Callable
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch
@@ -21,13 +22,20 @@ LARGE_CHUNK_COUNT = 24
 
 
 class RelayServers:
-    def __init__(self, environment: Environment, detector: FailureDetector, epoch: Epoch) -> None:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        epoch: Epoch,
+        is_released_holder: Callable[[int], bool],
+    ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._chunk_bytes = epoch.settings.relay_chunk_bytes
         self._detector = detector
         self._layout = epoch.layout
+        self._is_released_holder = is_released_holder
 
     def probe_children(self, node: int, start_time: float) -> None:
         """Find out which inner nodes below `node` will need a substitute."""
@@ -75,7 +83,10 @@ class RelayServers:
         if not broadcast.fallback_count:  # a few missed peers have probably stopped
             children = self._collect_child_acceptors(node)
             missed &= children
-            if sender == self._index or not is_owner or 2 * len(missed) <= len(children):
+            # Only a poll that reaches a released cell's holder can recover its votes.
+            is_needed = not broadcast.is_accept and any(map(self._is_released_holder, missed))
+            is_many = 2 * len(missed) > len(children)
+            if sender == self._index or not is_owner or not (is_needed or is_many):
                 return False
         # An outbound-only peer connects to the standby, and to the first candidate that it reaches.
         candidates = list(layout.iterate_node_candidates(node))
