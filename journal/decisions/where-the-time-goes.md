@@ -22,3 +22,42 @@ A *machine* is a peer process with its own emulated link. All share 32 cores and
   *sending* the time that its recorded frames need at its uplink's rate. The rest is idle, and is named after the phase that the round is in.
 - **Paths to 90%** follows the causes of each peer's labels back to the last submit, and is the mean of the first 90% of the peers. A frame's and a commit's cause is exact; within a peer it is the most recent input.
   There *sending* is all of a frame's time beyond the links' delay and the receiver's CPU time and run queue: queues, handshakes and retransmissions.
+
+## The table
+
+`b3af844c`, seed 9902, one traced run on an otherwise idle virtual machine with 32 cores. It passed its checks. The tracer costs CPU time: untraced runs have a median of 1.43 s from round 2 on.
+
+| round | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| **p99; limit, s** | **5.24; 1.80** | **1.87; 0.63** | **1.89; 0.57** | **1.64; 0.54** |
+| limit: upload, hops, labels, commits, ms | 952; 355; 482; 11 | 171; 355; 93; 11 | 133; 355; 67; 10 | 128; 355; 51; 10 |
+| CPU time to 90%; per core, s | 65.09; 2.03 | 29.01; 0.91 | 28.54; 0.89 | 24.88; 0.78 |
+| acknowledged: 50%, 90%, last, s | -14.53; -6.35; 1.89 | -15.16; -7.35; 0.88 | -14.70; -6.60; 0.86 | -14.54; -6.81; 0.80 |
+| closed: 50%, 90%, last, s | 1.74; 1.84; 2.20 | 0.65; 0.84; 0.93 | 0.78; 0.82; 1.15 | 0.61; 0.76; 1.06 |
+| tallied: 50%, 90%, last, s | 1.83; 1.86; 1.91 | 0.83; 0.85; 0.87 | 0.76; 0.80; 0.83 | 0.74; 0.77; 0.80 |
+| proposal received: 50%, 90%, last, s | 3.38; 3.87; 5.00 | 1.24; 1.42; 1.90 | 1.17; 1.41; 1.85 | 1.00; 1.10; 1.46 |
+| decision received: 50%, 90%, last, s | 3.80; 3.85; 4.08 | 1.55; 1.60; 1.68 | 1.61; 1.67; 1.78 | 1.37; 1.42; 1.71 |
+| labels served: 50%, 90%, last, s | 4.56; 5.02; 5.05 | 1.56; 1.62; 1.90 | 1.63; 1.69; 1.85 | 1.38; 1.43; 2.18 |
+| labels read: 50%, 90%, last, s | 5.16; 5.24; 5.25 | 1.80; 1.85; 1.90 | 1.76; 1.87; 1.90 | 1.52; 1.61; 2.19 |
+| long tail, s | 0.01 | 0.05 | 0.03 | 0.58 |
+| PUT vote: p50, p99, ms | 2496; 5656 | 2021; 3332 | 2045; 3263 | 2088; 3317 |
+| frame: p50, p99, ms | 78; 616 | 55; 272 | 57; 276 | 55; 212 |
+| commit: p50, p99, ms | 6; 44 | 11; 75 | 43; 128 | 29; 121 |
+| peers to 90%: computing, run queue, disk, sending, % | 1.2; 3.1; 0.1; 2.3 | 1.6; 5.5; 0.9; 1.8 | 1.5; 11.6; 3.1; 0.9 | 1.5; 6.4; 3.5; 1.2 |
+| and awaiting votes, the tally, the quorum, the decision, % | 35.4; 1.1; 32.4; 24.3 | 49.7; 2.0; 30.5; 8.0 | 44.2; 1.0; 29.1; 8.7 | 49.1; 0.0; 29.1; 9.2 |
+| paths to 90%: computing, run queue, disk, sending, propagation, timer, client, ms | 242; 554; 9; 2512; 442; 544; 169 | 221; 157; 16; 495; 645; 10; 14 | 139; 484; 93; 475; 407; 5; 17 | 157; 407; 58; 280; 438; 17; 20 |
+| further on the last 10%'s paths, ms | 5; 12; 0; 8; 5; 533; 0 | 4; 43; 0; 13; 21; 1; 0 | 6; 63; -1; 5; 19; 2; 0 | 6; 20; 0; 39; 58; 5; 0 |
+| slowest links among the last 10%, % | 16 | 38 | 47 | 48 |
+
+## Why the last ones were last
+
+- **A slower link.** The thin links are 20% of the fleet, and 38 to 48% of the last tenth. Their delay and transfers add 0.02 to 0.10 s.
+- **Waiting for a core** adds 0.02 to 0.06 s. No peer in the tail had more work: its path has 4 to 6 ms more CPU time.
+- **The very last** of rounds 2 and 4 had thin links. One waited 0.31 s longer for a `Decided` of 47 bytes, which fits a lost packet. The other's longest step was a timer of 0.33 s.
+- **The clients.** One thread of the harness reads all 1,000 responses of 200 KB. That puts 0.18 to 0.23 s between *served* and *read* at the 90%, and hides most of the peers' tail.
+- **Round 1** is decided just as the clients' long polls of 30 s expire. Each client then reads the status and polls again, so the labels are read 1.4 s after the decision has arrived. The path counts that as a timer.
+
+## What it says
+
+Peers are idle for 82 to 90% of a steady round, and the tail is short. A path's 1.4 to 1.6 s are about a third propagation, a quarter sending, and a third CPU time or the wait for a core.
+Timers take 1%. So the coordination leaves little to gain, short of fewer hops, and what remains is to give each peer less to do.
