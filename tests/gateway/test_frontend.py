@@ -135,6 +135,59 @@ def test_oversized_or_slow_body_is_refused(run_with_frontend, monkeypatch):
     run_with_frontend(run_test)
 
 
+@pytest.mark.parametrize(
+    ("request_bytes", "expected_status"),
+    [
+        (build_put(b"Cookie: " + b"x" * 100_000), 413),
+        (build_put(b"Transfer-Encoding: chunked", b"1;" + b"x" * 100_000), 413),
+        (build_put(b"Content-Length: 300000", b"x" * 300_000), 413),
+        (build_put(b"Content-Length: 1\r\nConnection: Upgrade\r\nUpgrade: h2c", b"x"), 400),
+        (build_put(b"Content-Length: 1\r\nTransfer-Encoding: chunked", b"0\r\n\r\n"), 400),
+    ],
+    ids=["header", "chunk_header", "body", "upgrade", "two_lengths"],
+)
+def test_refusal_arrives_and_ends_the_connection(run_with_frontend, request_bytes, expected_status):
+    async def run_test(endpoint):
+        answers = await read_until_closed(await endpoint.open_connection(request_bytes + GET))
+        assert answers.startswith(b"HTTP/1.1 %d" % expected_status)
+        assert answers.count(b"HTTP/1.1 ") == answers.count(b"Connection: close\r\n") == 1
+
+    run_with_frontend(run_test)
+
+
+def test_requests_can_be_cut_into_records_anywhere(run_with_frontend):
+    requests = build_put(b"Transfer-Encoding: chunked", b"2\r\nab\r\n1\r\nc\r\n0\r\n\r\n")
+    requests += build_put(b"Content-Length: 2", b"de").replace(b"PUT", b"HEAD")
+    requests += build_put(b"Content-Length: 1\r\nConnection: close", b"f")
+
+    async def run_test(endpoint):
+        for size in (1, 7, len(requests)):
+            reader = await endpoint.open_connection()
+            for start in range(0, len(requests), size):
+                endpoint.writers[-1].write(requests[start : start + size])
+                await asyncio.sleep(0)
+            answers = (await read_until_closed(reader)).split(b"HTTP/1.1 200 OK")[1:]
+            assert [answer.split(b"\r\n\r\n")[1] for answer in answers] == [b"abc", b"", b"f"]
+
+    run_with_frontend(run_test)
+
+
+def test_pipelined_bodies_that_exceed_every_buffer_are_echoed(run_with_frontend, monkeypatch):
+    monkeypatch.setitem(globals(), "MAX_BODY_BYTES", size := 8_000_000)
+    bodies = [Random(seed).randbytes(size) for seed in range(3)]
+
+    async def run_test(endpoint):
+        requests = b"".join(build_put(b"Content-Length: %d" % size, body) for body in bodies)
+        reader = await endpoint.open_connection(requests + GET)
+        await asyncio.sleep(0.5)  # the server's output and then its input are blocked
+        for expected_body in bodies:
+            await reader.readuntil(b"\r\n\r\n")
+            assert await reader.readexactly(size) == expected_body
+        assert (await read_until_closed(reader)).startswith(b"HTTP/1.1 200")
+
+    run_with_frontend(run_test)
+
+
 def test_buffered_uploads_are_bounded(run_with_frontend, monkeypatch):
     monkeypatch.setattr(frontend, "MAX_BUFFERED_BYTES", 1_000)
 

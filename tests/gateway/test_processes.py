@@ -133,5 +133,5 @@ def test_recovery_publishes_a_list_that_names_its_round(tmp_path):
 
 
 def test_peer_without_a_gateway_imports_no_http_server():
-    script = "import sys, tallynet.runtime.service; print('aiohttp' in sys.modules)"
+    script = "import sys, tallynet.runtime.service; print('httptools' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"

@@ -258,6 +258,6 @@ def test_one_of_two_processes_with_one_key_falls_silent_and_says_so(prepare_netw
 def test_peer_imports_no_heavy_package():
     code = "import sys, tallynet.runtime.service; print(*sys.modules)"
     modules = set(subprocess.check_output([sys.executable, "-c", code], text=True).split())
-    heavy = {"aiohttp", "prometheus_client", "rich", "scipy"}
+    heavy = {"aiohttp", "httptools", "prometheus_client", "rich", "scipy"}
     heavy |= {"tallynet.learning", "tallynet.simulation"}
     assert not modules & heavy

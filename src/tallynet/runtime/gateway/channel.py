@@ -58,7 +58,7 @@ class WorkerReport(NamedTuple):
 
     cpu_seconds: float
     closed_ids: list[int]
-    refusals: list[tuple[str, int, float]]  # the route, status and duration of each own answer
+    own_answers: list[tuple[str, int, float]]  # the route, status and duration of each
     errors: list[str]
 
 

@@ -1,90 +1,246 @@
 """Reads the HTTP requests of phones within their limits, and passes them to the peer."""
 
 import asyncio
+import contextlib
+import email.utils
+import socket
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Mapping
+import urllib.parse
+from collections import deque
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from functools import lru_cache, partial
+from http import HTTPStatus
+from typing import Protocol
 
-from aiohttp import web
-from aiohttp.http import HttpProcessingError
+import httptools
 
 from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
-from tallynet.runtime.gateway.connections import HttpsServer
+from tallynet.runtime.gateway.channel import ConnectionOrder
+from tallynet.runtime.gateway.connections import TlsConnection
 
 BODY_TIMEOUT_SECONDS = 30.0
 MAX_BUFFERED_BYTES = 128 * 2**20  # of all bodies that one worker is receiving
+MAX_HEAD_BYTES = 2**15  # also of a chunk's header and of trailers; it is checked after each record
 
-# It takes the connection's id, the time of the headers, the route, the query and the body.
-SubmitRequest = Callable[[int, float, str, Mapping[str, str], bytes], Awaitable[Answer]]
+
+class FrontendListener(Protocol):
+    def submit_request(
+        self,
+        connection_id: int,
+        start_time: float,
+        route: str,
+        query: Mapping[str, str],
+        body: bytes,
+        send_answer: Callable[[Answer], None],
+    ) -> None:
+        """Raise `RefusalError`, or call `send_answer` in a later iteration of the event loop."""
+
+    def report_own_answer(self, route: str, status_code: int, seconds: float) -> None:
+        """The peer has not seen that request."""
+
+    def report_closure(self, connection_id: int) -> None: ...
 
 
 class Frontend:
     """Create it in the event loop in which it runs."""
 
-    def __init__(
-        self,
-        submit_request: SubmitRequest,
-        report_refusal: Callable[[str, int, float], None],
-        tls_context: ssl.SSLContext,
-    ) -> None:
-        """`report_refusal` takes the route, status and duration of an answer without the peer."""
-        self.server = HttpsServer(self._handle_request, tls_context)
-        self._submit_request = submit_request
-        self._report_refusal = report_refusal
-        self._buffered_bytes = 0
+    def __init__(self, listener: FrontendListener, tls_context: ssl.SSLContext) -> None:
+        self.listener, self.tls_context = listener, tls_context
+        self.buffered_bytes = 0
+        self.connections: set[TlsConnection] = set()
 
-    async def _handle_request(self, request: web.BaseRequest) -> web.Response:
-        route, start_time = f"{request.method} {request.path}", time.monotonic()
-        if (state := self.server.find_state(request)) is None:
-            raise web.HTTPRequestTimeout
-        connection_id, max_body_bytes, retry_after_seconds = state.order
+    def accept_connection(self, connection: socket.socket, order: ConnectionOrder) -> None:
+        _HttpConnection(self, connection, order)
+
+    def close_connections(self) -> None:
+        for connection in list(self.connections):
+            connection.abort_connection()
+
+
+@dataclass(slots=True)
+class _Request:
+    target: bytes = b""
+    route: str = ""  # it is set once the headers are complete, as are the next three
+    query: bytes = b""
+    start_time: float = 0.0
+    is_last: bool = True  # of its connection
+    content_length: int = 0
+    expects_continue: bool = False
+    body: bytearray = field(default_factory=bytearray)
+    is_complete: bool = False
+    refusal: Answer | None = None
+
+
+class _HttpConnection:
+    """It answers one request at a time. The parser calls the `on_` methods."""
+
+    def __init__(self, frontend: Frontend, connection: socket.socket, order: ConnectionOrder):
+        self._frontend, self._order = frontend, order
+        self._parser = httptools.HttpRequestParser(self)
+        self._requests: deque[_Request] = deque()  # one record can have several
+        self._head_bytes = 0  # since the parser has last passed on a head or a part of a body
+        self._is_waiting = False  # for the peer
+        self._tls = TlsConnection(
+            connection, frontend.tls_context, self._serve_requests, self._handle_closure
+        )
+        frontend.connections.add(self._tls)
+
+    def on_message_begin(self) -> None:
+        self._requests.append(_Request())
+
+    def on_url(self, part: bytes) -> None:
+        self._requests[-1].target += part
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if (name := name.lower()) == b"content-length":
+            with contextlib.suppress(ValueError):  # `on_body` checks the size too
+                self._requests[-1].content_length = int(value)
+        elif name == b"expect":
+            self._requests[-1].expects_continue = value.strip().lower() == b"100-continue"
+
+    def on_headers_complete(self) -> None:
+        request, parser, url = self._requests[-1], self._parser, None
+        self._head_bytes, request.start_time = 0, time.monotonic()
+        self._tls.cancel_timeout()
+        with contextlib.suppress(httptools.HttpParserInvalidURLError):  # no route has that path
+            url = httptools.parse_url(request.target)
+        path = urllib.parse.unquote(url.path or b"/") if url else ""
+        request.route = f"{parser.get_method().decode()} {path}"
+        request.query = (url and url.query) or b""
+        request.is_last = not parser.should_keep_alive() or parser.get_http_version() != "1.1"
+        if delay := self._order.retry_after_seconds:
+            self._refuse_request(RefusalError("overloaded", "this server admits no visit", delay))
+        elif parser.should_upgrade():  # the parser would skip the body
+            self._refuse_request(RefusalError("invalid_request", "expected no protocol upgrade"))
+        else:
+            self._check_size(request.content_length)
+
+    def on_body(self, part: bytes) -> None:
+        self._head_bytes = 0
+        if (request := self._requests[-1]).refusal is None:
+            request.body += part
+            self._frontend.buffered_bytes += len(part)
+            self._check_size(len(request.body))
+
+    def on_message_complete(self) -> None:
+        self._head_bytes, self._requests[-1].is_complete = 0, True
+
+    def _check_size(self, size: int) -> None:
+        if size > (max_size := self._order.max_body_bytes):
+            self._refuse_request(RefusalError("too_large", f"the body exceeds {max_size} bytes"))
+        elif size and self._frontend.buffered_bytes > MAX_BUFFERED_BYTES:
+            self._refuse_request(RefusalError("overloaded", "too many uploads are in progress"))
+
+    def _refuse_request(self, error: RefusalError) -> None:
+        """Refuse the request that is being received, and every later one of this connection."""
+        if not self._requests or self._requests[-1].is_complete:
+            self.on_message_begin()
+        request = self._requests[-1]
+        request.refusal, request.is_last = request.refusal or error.answer, True
+        request.start_time = request.start_time or time.monotonic()
+
+    def _serve_requests(self) -> None:
         try:
-            if retry_after_seconds:
-                raise RefusalError("overloaded", "this server admits no visit", retry_after_seconds)
-            # No variable keeps the body while the request waits.
-            answer = await self._submit_request(
-                connection_id,
-                start_time,
-                route,
-                dict(request.query),
-                await self._read_body(request, max_body_bytes),
-            )
-        except RefusalError as error:
-            answer = error.answer
-            self._report_refusal(route, answer.status_code, time.monotonic() - start_time)
-        response = web.Response(status=answer.status_code, body=answer.body)
-        response.headers.update({"Cache-Control": "no-store", "Server": "tallynet"})
-        response.content_type = "application/octet-stream"
-        if answer.status_code >= 400:
-            response.content_type, response.charset = "text/plain", "utf-8"
-        if answer.retry_after_seconds is not None:
-            response.headers["Retry-After"] = str(answer.retry_after_seconds)
-        if not state.is_reusable:
-            response.force_close()
-        return response
+            while self._tls.is_writable and not self._is_waiting and self._run_next_step():
+                pass
+        except Exception as error:  # the caller may be serving other connections too
+            self._tls.abort_connection()
+            context = {"message": "a connection has failed", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(context)
 
-    async def _read_body(self, request: web.BaseRequest, max_size: int) -> bytes:
-        self._check_size(request.content_length or 0, max_size)
-        body = bytearray()
+    def _run_next_step(self) -> bool:
+        """Return False if it needs more input."""
+        request = self._requests[0] if self._requests else None
+        if request and (request.is_complete or request.refusal):
+            self._start_request(self._requests.popleft())
+        elif request and request.route and request.expects_continue:
+            request.expects_continue = False
+            self._tls.write_data(b"HTTP/1.1 100 Continue\r\n\r\n")
+        elif data := self._tls.read_data():
+            self._parse_data(data)
+        else:
+            if request and request.route:
+                self._tls.start_timeout(BODY_TIMEOUT_SECONDS, self._handle_body_timeout)
+            else:
+                self._tls.start_idle_timeout()
+            return False
+        return True
+
+    def _parse_data(self, data: bytes) -> None:
+        self._head_bytes += len(data)
         try:
-            async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
-                if request.headers.get("Expect", "").lower() == "100-continue":
-                    await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-                async for chunk in request.content.iter_any():
-                    body += chunk
-                    self._buffered_bytes += len(chunk)
-                    self._check_size(len(body), max_size)
-        except TimeoutError:
-            message = f"the body is incomplete after {BODY_TIMEOUT_SECONDS:g} s"
-            raise RefusalError("timeout", message) from None
-        except (web.RequestPayloadError, HttpProcessingError) as error:
-            raise RefusalError("invalid_request", "the body's framing is invalid") from error
-        finally:
-            self._buffered_bytes -= len(body)
-        return bytes(body)
+            self._parser.feed_data(data)
+        except httptools.HttpParserCallbackError:
+            raise
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            self._refuse_request(RefusalError("invalid_request", f"the HTTP is invalid: {error}"))
+        if self._head_bytes > MAX_HEAD_BYTES:
+            message = f"the headers exceed {MAX_HEAD_BYTES} bytes"
+            self._refuse_request(RefusalError("too_large", message))
 
-    def _check_size(self, size: int, max_size: int) -> None:
-        if size > max_size:
-            raise RefusalError("too_large", f"the body exceeds {max_size} bytes")
-        if size and self._buffered_bytes > MAX_BUFFERED_BYTES:
-            raise RefusalError("overloaded", "too many uploads are in progress")
+    def _handle_body_timeout(self) -> None:
+        message = f"the body is incomplete after {BODY_TIMEOUT_SECONDS:g} s"
+        self._refuse_request(RefusalError("timeout", message))
+        self._serve_requests()
+
+    def _start_request(self, request: _Request) -> None:
+        listener, body, answer = self._frontend.listener, self._take_body(request), request.refusal
+        self._tls.cancel_timeout()
+        if answer is None:
+            query = urllib.parse.parse_qsl(request.query.decode(errors="replace"), True)
+            try:
+                listener.submit_request(
+                    self._order.connection_id,
+                    request.start_time,
+                    request.route,
+                    dict(query),
+                    body,
+                    partial(self._handle_peer_answer, request),
+                )
+            except RefusalError as error:
+                answer = error.answer
+            else:
+                self._is_waiting = True
+                return
+        seconds = time.monotonic() - request.start_time
+        listener.report_own_answer(request.route, answer.status_code, seconds)
+        self._send_answer(request, answer)
+
+    def _take_body(self, request: _Request) -> bytes:
+        body, request.body = bytes(request.body), bytearray()
+        self._frontend.buffered_bytes -= len(body)
+        return body
+
+    def _handle_peer_answer(self, request: _Request, answer: Answer) -> None:
+        self._is_waiting = False
+        if self._tls.is_writable:  # otherwise it is closed
+            self._send_answer(request, answer)
+            self._serve_requests()
+
+    def _send_answer(self, request: _Request, answer: Answer) -> None:
+        is_last, delay = request.is_last or not self._tls.is_reusable, answer.retry_after_seconds
+        head = _format_head(answer.status_code, int(time.time()))
+        head += b"" if delay is None else b"Retry-After: %d\r\n" % delay
+        head += b"Connection: close\r\n" if is_last else b""
+        head += b"Content-Length: %d\r\n\r\n" % len(answer.body)
+        body = b"" if request.route.startswith("HEAD ") else answer.body
+        self._tls.write_data(head + body, is_last)
+
+    def _handle_closure(self) -> None:
+        del self._parser  # it refers to this connection
+        while self._requests:
+            self._take_body(self._requests.pop())
+        self._frontend.connections.remove(self._tls)
+        self._frontend.listener.report_closure(self._order.connection_id)
+
+
+@lru_cache(maxsize=16)
+def _format_head(status_code: int, unix_time: int) -> bytes:
+    content_type = "application/octet-stream" if status_code < 400 else "text/plain; charset=utf-8"
+    return (
+        f"HTTP/1.1 {status_code} {HTTPStatus(status_code).phrase}\r\n"
+        f"Date: {email.utils.formatdate(unix_time, usegmt=True)}\r\n"
+        f"Server: tallynet\r\nCache-Control: no-store\r\nContent-Type: {content_type}\r\n"
+    ).encode()

@@ -7,7 +7,7 @@ import asyncio
 import itertools
 import socket
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -38,14 +38,12 @@ class Worker:
     ) -> None:
         """The peer passes each accepted connection through `descriptors`."""
         self._loop = asyncio.get_running_loop()
-        self._frontend = Frontend(
-            self._submit_request, self._report_refusal, load_tls_context(peer_directory)
-        )
+        self._frontend = Frontend(self, load_tls_context(peer_directory))
         self._is_peer_closed = asyncio.Event()
         self._channel = Channel(channel_socket, self._handle_message, self._is_peer_closed.set)
         self._descriptors = descriptors
         self._request_ids = itertools.count()
-        self._answers: dict[int, asyncio.Future[Answer]] = {}  # by request id
+        self._callbacks: dict[int, Callable[[Answer], None]] = {}  # by request id
         self._shared_objects: dict[int, object] = {}
         self._report: WorkerReport | None = None  # it is yet to be sent
 
@@ -59,11 +57,32 @@ class Worker:
             self._loop.remove_reader(self._descriptors.fileno())
             self._descriptors.close()
             self._channel.close()
-            await self._frontend.server.close_connections()
+            self._frontend.close_connections()
 
     def report_loop_exception(self, _: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         """It has ended one connection."""
         self._schedule_report().errors.append(repr(context.get("exception") or context["message"]))
+
+    def submit_request(
+        self,
+        connection_id: int,
+        start_time: float,
+        route: str,
+        query: Mapping[str, str],
+        body: bytes,
+        send_answer: Callable[[Answer], None],
+    ) -> None:
+        if self._channel.unsent_bytes > MAX_UNSENT_BYTES:
+            raise RefusalError("overloaded", "this server does not keep up with its requests")
+        self._callbacks[request_id := next(self._request_ids)] = send_answer
+        request = PhoneRequest(request_id, connection_id, start_time, route, query, body)
+        self._channel.send_message(request)
+
+    def report_own_answer(self, route: str, status_code: int, seconds: float) -> None:
+        self._schedule_report().own_answers.append((route, status_code, seconds))
+
+    def report_closure(self, connection_id: int) -> None:
+        self._schedule_report().closed_ids.append(connection_id)
 
     def _receive_connections(self) -> None:
         for _ in range(CONNECTIONS_PER_ITERATION):
@@ -80,40 +99,17 @@ class Worker:
 
     def _accept_connection(self, descriptors: list[int], order: ConnectionOrder) -> None:
         """`descriptors` is empty if this process has too many open files."""
-
-        def report_closure(_: object = None) -> None:
-            self._schedule_report().closed_ids.append(order.connection_id)
-
         self._schedule_report()
         if descriptors:
-            task = self._frontend.server.accept_connection(
-                socket.socket(fileno=descriptors[0]), order
-            )
-            task.add_done_callback(report_closure)
+            self._frontend.accept_connection(socket.socket(fileno=descriptors[0]), order)
         else:
-            report_closure()
-
-    def _submit_request(
-        self,
-        connection_id: int,
-        start_time: float,
-        route: str,
-        query: Mapping[str, str],
-        body: bytes,
-    ) -> asyncio.Future[Answer]:
-        if self._channel.unsent_bytes > MAX_UNSENT_BYTES:
-            raise RefusalError("overloaded", "this server does not keep up with its requests")
-        request_id = next(self._request_ids)
-        self._answers[request_id] = self._loop.create_future()
-        request = PhoneRequest(request_id, connection_id, start_time, route, query, body)
-        self._channel.send_message(request)
-        return self._answers[request_id]
+            self.report_closure(order.connection_id)
 
     def _handle_message(self, message: PhoneAnswer | JobRequest) -> None:
         if isinstance(message, JobRequest):
             self._run_job(message)
-        elif not (future := self._answers.pop(message.request_id)).done():
-            future.set_result(message.answer)
+        else:
+            self._callbacks.pop(message.request_id)(message.answer)
 
     def _run_job(self, job: JobRequest) -> None:
         self._shared_objects |= job.added_objects
@@ -126,9 +122,6 @@ class Worker:
             self._schedule_report().errors.append(repr(error))
         self._channel.send_message(JobResult(job.job_id, value))
         self._schedule_report()
-
-    def _report_refusal(self, route: str, status_code: int, seconds: float) -> None:
-        self._schedule_report().refusals.append((route, status_code, seconds))
 
     def _schedule_report(self) -> WorkerReport:
         if self._report is None:

@@ -146,8 +146,8 @@ class _WorkerHandle:
             for connection_id in message.closed_ids:
                 self._connection_ids.remove(connection_id)
                 self._listener.handle_closure(connection_id)
-            for refusal in message.refusals:
-                self._listener.record_duration(*refusal)
+            for answer in message.own_answers:
+                self._listener.record_duration(*answer)
             for reason in message.errors:
                 log_warning("gateway_error", reason=reason)
 
