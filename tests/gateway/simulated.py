@@ -127,7 +127,7 @@ class Fleet:
     def read_answer(self, phone, answers):
         if not answers:
             return Reply("no_answer")
-        ((status_code, content, retry_after_seconds),) = answers
+        ((status_code, content, retry_after_seconds, _),) = answers
         assert (retry_after_seconds is not None) == (status_code in (429, 503))
         reply, simulation = phone.read_answer(status_code, content), self.simulation
         if isinstance(statement := reply.statement, Receipt):

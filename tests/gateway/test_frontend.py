@@ -15,7 +15,7 @@ import pytest
 from tallynet.cluster.gateway_authority import GatewayAuthority
 from tallynet.protocol.roles.gateway.answers import Answer
 from tallynet.runtime.event_loop import EventLoop
-from tallynet.runtime.gateway import admission, connections, frontend, worker_pool
+from tallynet.runtime.gateway import admission, answer_cache, connections, frontend, worker_pool
 from tallynet.runtime.gateway.channel import PhoneRequest
 from tallynet.runtime.gateway.worker import Worker
 from tests.cluster.support import HANG_TIMEOUT_SECONDS
@@ -34,6 +34,13 @@ class Endpoint:
     def __init__(self, port, tls_root):
         self.port, self.tls_context = port, ssl.create_default_context(cadata=tls_root)
         self.writers, self.is_overloaded = [], False
+        self.state_version = self.request_count = 0
+
+    def answer_request(self, route, query, body, send_answer):
+        """With a `state_version`, the answer has it instead of the body."""
+        self.request_count += 1
+        body = b"%d" % self.state_version if self.state_version else body
+        send_answer(Answer(200, body, state_version=self.state_version))
 
     async def open_connection(self, data=b"", source=HOST):
         reader, writer = await asyncio.open_connection(
@@ -76,10 +83,11 @@ def run_with_frontend(tmp_path, monkeypatch):
     async def serve_test(run_test, request_rate):
         server = admission.Admission(
             tmp_path,
-            echo_body,
+            lambda *request: endpoint.answer_request(*request),
             request_rate,
             lambda: MAX_BODY_BYTES,
             lambda: endpoint.is_overloaded,
+            lambda: endpoint.state_version,
         )
         with socket.create_server((HOST, 0)) as listener:
             listener.setblocking(False)
@@ -248,6 +256,51 @@ def test_rate_limit_of_one_address_spares_the_others(run_with_frontend):
     run_with_frontend(run_test, request_rate=1)
 
 
+def test_worker_reuses_only_an_answer_of_its_connections_version(run_with_frontend, monkeypatch):
+    monkeypatch.setattr(answer_cache, "MAX_CONNECTION_AGE_SECONDS", HANG_TIMEOUT_SECONDS)
+
+    async def run_test(endpoint):
+        async def count_peer_requests(request):
+            """Send it twice to each worker."""
+            endpoint.request_count = 0
+            for _ in range(4):
+                answer = await read_until_closed(await endpoint.open_connection(request))
+                assert answer.endswith(b"\r\n\r\n%s" % (b"%d" % endpoint.state_version).strip(b"0"))
+            return endpoint.request_count
+
+        for endpoint.state_version, expected_count in [(1, 2), (1, 0), (0, 4), (2, 2), (2, 0)]:
+            assert await count_peer_requests(GET) == expected_count
+        assert await count_peer_requests(GET.replace(b"list=1", b"list=2")) == 2
+        assert await count_peer_requests(GET[:-2] + b"Content-Length: 1\r\n\r\nx") == 4
+
+        reader = await endpoint.open_connection(GET.replace(b"close", b"keep-alive"))
+        await reader.readuntil(b"\r\n\r\n2")
+        endpoint.state_version = 3
+        endpoint.writers[-1].write(GET)
+        assert (await read_until_closed(reader)).endswith(b"\r\n\r\n3")
+        assert await count_peer_requests(GET) == 1
+        monkeypatch.setattr(answer_cache, "MAX_CONNECTION_AGE_SECONDS", 0)
+        assert await count_peer_requests(GET) == 4
+
+    run_with_frontend(run_test)
+
+
+def test_reused_answer_takes_one_token_of_its_address(run_with_frontend, monkeypatch):
+    monkeypatch.setattr(admission, "time", types.SimpleNamespace(monotonic=lambda: 1e9))
+
+    async def run_test(endpoint):
+        endpoint.state_version = 1
+        for _ in range(admission.ADDRESS_BURST_SECONDS - 2):
+            assert await endpoint.read_status(GET) == 200
+        assert endpoint.request_count == 2
+        requests = GET.replace(b"close", b"keep-alive") * 3 + GET
+        answers = await read_until_closed(await endpoint.open_connection(requests))
+        assert answers.count(b"HTTP/1.1 200") == answers.count(b"HTTP/1.1 429") == 2
+        assert await endpoint.read_status(GET) == 429
+
+    run_with_frontend(run_test, request_rate=1)
+
+
 def test_overloaded_peer_gets_no_request_and_spreads_the_retries(run_with_frontend, monkeypatch):
     monkeypatch.setattr(admission, "RETURN_RATE", 0.01)
 
@@ -302,7 +355,7 @@ def test_full_queue_of_the_peer_is_refused_at_once(monkeypatch, tmp_path):
 
     async def run_test():
         server = admission.Admission(
-            tmp_path, echo_body, 100, lambda: MAX_BODY_BYTES, lambda: False
+            tmp_path, echo_body, 100, lambda: MAX_BODY_BYTES, lambda: False, lambda: 0
         )
         with (
             socket.create_server((HOST, 0)) as listener,

@@ -20,7 +20,7 @@ from tallynet.simulation.server_lists import derive_simulated_key
 from tallynet.voter_protocol.bodies import Transfer, decode_body, encode_body
 from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.statements import Inquiry, Presence, Read
-from tests.gateway.simulated import TASK, Fleet, build_phone_member, sign_certificate
+from tests.gateway.simulated import TASK, Fleet, build_phone_member, sign_certificate, sign_list
 from tests.voter_protocol.support import mutate_bytes
 
 
@@ -221,6 +221,43 @@ def test_download_resumes_on_any_server_that_has_the_same_payload(open_fleet):
     assert (rest.transfer, rest.payload) == (replace(whole.transfer, offset=7), whole.payload[7:])
     assert fetch_body(1, payload="00" * 32, offset=7).payload == whole.payload
     assert fetch_body(2, decided=1).payload is None
+
+
+def test_state_version_changes_whenever_a_reusable_answer_does():
+    fleet, cache = Fleet(), {}
+    routes = fleet.get_peer(0).gateway.routes
+    requests = [
+        fleet.phones[0].build_state_request(after, base=flag, decided=flag)
+        for after in range(3)
+        for flag in range(2)
+    ]
+
+    def compare_answers():
+        """Return the number of reusable ones."""
+        fleet.advance_time(1)
+        for _ in range(2):  # the first pass may collect certificates
+            pending = [fleet.start_request(0, request) for request in requests]
+            fleet.wait_until(lambda pending=pending: all(pending))
+            version = routes.get_state_version()
+            for index, (answer,) in enumerate(pending):
+                assert answer.state_version in (0, version)
+                assert answer == cache.get((version, index), answer)
+                if answer.state_version:
+                    cache[version, index] = answer
+        return sum(answer.state_version > 0 for (answer,) in pending)
+
+    for round_number in (1, 2):
+        fleet.submit_votes(fleet.phones, round_number)
+        assert compare_answers() == len(requests)
+        fleet.wait_for_decision(round_number)
+        assert compare_answers() == len(requests)
+        fleet.confirm_result(fleet.phones, round_number)
+        assert compare_answers() == len(requests)
+    fleet.publish_list(sign_list(2, fleet.listed))
+    assert compare_answers() == len(requests)
+    fleet.simulation.cut_off_peers([0])
+    fleet.wait_until(lambda: fleet.get_peer(0).lacks_quorum)
+    assert routes.get_state_version() == compare_answers() == 0
 
 
 def test_backlog_skips_old_rounds():

@@ -307,7 +307,7 @@ class Process(PeerDriver):
     def _handle_phone_request(self, phone: int, request: PhoneRequest) -> None:
         def send_answer(answer: Answer) -> None:
             if self.is_running:
-                self._send_messages(phone, [PhoneAnswer(0, request.request_id, *answer)])
+                self._send_messages(phone, [PhoneAnswer(0, request.request_id, *answer[:3])])
 
         assert self.peer.gateway is not None
         arguments = request.route, request.query, request.body, send_answer

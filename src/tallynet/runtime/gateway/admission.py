@@ -60,6 +60,7 @@ class Admission:
         request_rate: int,
         get_max_body_bytes: Callable[[], int],
         is_overloaded: Callable[[], bool],
+        get_state_version: Callable[[], int],
     ) -> None:
         """An address may connect at twice its `request_rate` a second, so it first gets 429."""
         self.pool = WorkerPool(peer_directory, self)
@@ -67,6 +68,7 @@ class Admission:
         self._submit_request = submit_request
         self._get_max_body_bytes = get_max_body_bytes
         self._is_overloaded = is_overloaded
+        self._get_state_version = get_state_version
         self._retry_time = 0.0  # for the last refused connection
         burst = ADDRESS_BURST_SECONDS * request_rate
         self._request_limiter = RateLimiter("requests of an address", request_rate, burst)
@@ -75,6 +77,7 @@ class Admission:
         self._address_counts: Counter[str] = Counter()
         self._connection_ids = itertools.count()
         self._groups: dict[int, str] = {}  # by connection id
+        self._prepaid_ids: set[int] = set()  # of those whose first request has its token
         self._queue: deque[tuple[PhoneRequest, Callable[[Answer], None]]] = deque()
         self._listeners: set[socket.socket] = set()
 
@@ -115,13 +118,23 @@ class Admission:
                 return True
             is_refused = 2 * len(self._queue) > MAX_QUEUED_COUNT or self._is_overloaded()
             delay = self._reserve_retry_delay() if is_refused else 0
-            order = ConnectionOrder(next(self._connection_ids), self._get_max_body_bytes(), delay)
+            version = 0 if is_refused else self._permit_cached_answer(group)
+            order = ConnectionOrder(
+                next(self._connection_ids),
+                self._get_max_body_bytes(),
+                delay,
+                version,
+                time.monotonic(),
+            )
             if is_passed := self.pool.pass_connection(connection, order):
                 self._groups[order.connection_id] = group
                 self._address_counts[group] += 1
+                if version:
+                    self._prepaid_ids.add(order.connection_id)
             return is_passed
 
     def handle_closure(self, connection_id: int) -> None:
+        self._prepaid_ids.discard(connection_id)
         self._address_counts[group := self._groups.pop(connection_id)] -= 1
         if not self._address_counts[group]:
             del self._address_counts[group]
@@ -131,7 +144,8 @@ class Admission:
         try:
             if (group := self._groups.get(request.connection_id)) is None:
                 raise RefusalError("timeout", "the connection has been closed")
-            self._request_limiter.take_token(group, time.monotonic())
+            if not (request.is_first and request.connection_id in self._prepaid_ids):
+                self._request_limiter.take_token(group, time.monotonic())
             if len(self._queue) >= MAX_QUEUED_COUNT:
                 raise RefusalError("overloaded", f"{MAX_QUEUED_COUNT} requests are queued")
         except RefusalError as error:
@@ -143,6 +157,15 @@ class Admission:
 
     def record_duration(self, route: str, status_code: int, seconds: float) -> None:
         self.durations.labels(route if route in ROUTES else "other", status_code).observe(seconds)
+
+    def _permit_cached_answer(self, group: str) -> int:
+        """Return the `state_version` of a new connection."""
+        try:
+            if version := self._get_state_version():
+                self._request_limiter.take_token(group, time.monotonic())
+        except RefusalError:
+            return 0
+        return version
 
     def _reserve_retry_delay(self) -> int:
         now = time.monotonic()

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 from tallynet.protocol.roles.gateway.answers import Answer
 
 # It accompanies the descriptor of each connection: a `ConnectionOrder`.
-CONNECTION_HEADER = struct.Struct("=QQQ")
+CONNECTION_HEADER = struct.Struct("=QQQQd")
 READ_BYTES = 2**19
 _FRAME_HEADER = struct.Struct("=Q")  # the size of a pickled list of messages
 
@@ -23,15 +23,20 @@ class ConnectionOrder(NamedTuple):
     connection_id: int
     max_body_bytes: int
     retry_after_seconds: int  # unless it is 0, the worker itself answers 503
+    # That of the peer when it accepted the connection; see `Answer`. Unless it is 0, the first
+    # request has already taken its address's token.
+    state_version: int
+    accept_time: float  # `time.monotonic`, which all processes of a machine share
 
 
 class PhoneRequest(NamedTuple):
     request_id: int
     connection_id: int
-    start_time: float  # `time.monotonic`, which all processes of a machine share
+    start_time: float
     route: str
     query: Mapping[str, str]
     body: bytes
+    is_first: bool = False  # of its connection
 
 
 class PhoneAnswer(NamedTuple):

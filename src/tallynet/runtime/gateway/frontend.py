@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import email.utils
+import itertools
 import socket
 import ssl
 import time
 import urllib.parse
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
 from http import HTTPStatus
@@ -17,7 +18,8 @@ from typing import Protocol
 import httptools
 
 from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
-from tallynet.runtime.gateway.channel import ConnectionOrder
+from tallynet.runtime.gateway.answer_cache import AnswerCache
+from tallynet.runtime.gateway.channel import ConnectionOrder, PhoneRequest
 from tallynet.runtime.gateway.connections import TlsConnection
 
 BODY_TIMEOUT_SECONDS = 30.0
@@ -26,15 +28,7 @@ MAX_HEAD_BYTES = 2**15  # also of a chunk's header and of trailers; it is checke
 
 
 class FrontendListener(Protocol):
-    def submit_request(
-        self,
-        connection_id: int,
-        start_time: float,
-        route: str,
-        query: Mapping[str, str],
-        body: bytes,
-        send_answer: Callable[[Answer], None],
-    ) -> None:
+    def submit_request(self, request: PhoneRequest, send_answer: Callable[[Answer], None]) -> None:
         """Raise `RefusalError`, or call `send_answer` in a later iteration of the event loop."""
 
     def report_own_answer(self, route: str, status_code: int, seconds: float) -> None:
@@ -49,6 +43,8 @@ class Frontend:
     def __init__(self, listener: FrontendListener, tls_context: ssl.SSLContext) -> None:
         self.listener, self.tls_context = listener, tls_context
         self.buffered_bytes = 0
+        self.request_ids = itertools.count()
+        self.cache = AnswerCache()
         self.connections: set[TlsConnection] = set()
 
     def accept_connection(self, connection: socket.socket, order: ConnectionOrder) -> None:
@@ -69,6 +65,7 @@ class _Request:
     content_length: int = 0
     expects_continue: bool = False
     body: bytearray = field(default_factory=bytearray)
+    has_body: bool = False  # it is set when `body` is taken
     is_complete: bool = False
     refusal: Answer | None = None
 
@@ -82,6 +79,7 @@ class _HttpConnection:
         self._requests: deque[_Request] = deque()  # one record can have several
         self._head_bytes = 0  # since the parser has last passed on a head or a part of a body
         self._is_waiting = False  # for the peer
+        self._request_count = 0  # of those that have started
         self._tls = TlsConnection(
             connection, frontend.tls_context, self._serve_requests, self._handle_closure
         )
@@ -186,35 +184,52 @@ class _HttpConnection:
         self._serve_requests()
 
     def _start_request(self, request: _Request) -> None:
-        listener, body, answer = self._frontend.listener, self._take_body(request), request.refusal
         self._tls.cancel_timeout()
-        if answer is None:
-            query = urllib.parse.parse_qsl(request.query.decode(errors="replace"), True)
-            try:
-                listener.submit_request(
-                    self._order.connection_id,
-                    request.start_time,
-                    request.route,
-                    dict(query),
-                    body,
-                    partial(self._handle_peer_answer, request),
-                )
-            except RefusalError as error:
-                answer = error.answer
-            else:
-                self._is_waiting = True
-                return
-        seconds = time.monotonic() - request.start_time
-        listener.report_own_answer(request.route, answer.status_code, seconds)
-        self._send_answer(request, answer)
+        self._request_count += 1
+        body = self._take_body(request)
+        answer = (
+            request.refusal or self._find_answer(request) or self._submit_request(request, body)
+        )
+        if answer is not None:
+            seconds = time.monotonic() - request.start_time
+            self._frontend.listener.report_own_answer(request.route, answer.status_code, seconds)
+            self._send_answer(request, answer)
 
     def _take_body(self, request: _Request) -> bytes:
         body, request.body = bytes(request.body), bytearray()
         self._frontend.buffered_bytes -= len(body)
+        request.has_body = bool(body)
         return body
 
-    def _handle_peer_answer(self, request: _Request, answer: Answer) -> None:
+    def _find_answer(self, request: _Request) -> Answer | None:
+        if self._request_count > 1 or request.has_body:
+            return None
+        age_seconds = time.monotonic() - self._order.accept_time
+        key = (request.route, request.query)
+        return self._frontend.cache.find_answer(key, self._order.state_version, age_seconds)
+
+    def _submit_request(self, request: _Request, body: bytes) -> Answer | None:
+        """Return the refusal, if the peer does not get it."""
+        message = PhoneRequest(
+            next(self._frontend.request_ids),
+            self._order.connection_id,
+            request.start_time,
+            request.route,
+            dict(urllib.parse.parse_qsl(request.query.decode(errors="replace"), True)),
+            body,
+            is_first=self._request_count == 1,
+        )
+        try:
+            self._frontend.listener.submit_request(message, partial(self._handle_answer, request))
+        except RefusalError as error:
+            return error.answer
+        self._is_waiting = True
+        return None
+
+    def _handle_answer(self, request: _Request, answer: Answer) -> None:
         self._is_waiting = False
+        if not request.has_body:
+            self._frontend.cache.add_answer((request.route, request.query), answer)
         if self._tls.is_writable:  # otherwise it is closed
             self._send_answer(request, answer)
             self._serve_requests()

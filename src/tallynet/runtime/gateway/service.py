@@ -40,6 +40,7 @@ def serve_gateway(driver: Driver, config: GatewayConfig) -> Iterator[None]:
             config.requests_per_address_second,
             gateway.compute_max_body_size,
             lambda: gateway.is_overloaded,
+            lambda: 0 if driver.stopped.done() else gateway.routes.get_state_version(),
         )
         resources.callback(admission.close)
         for listener in listeners:

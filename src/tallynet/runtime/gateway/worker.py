@@ -4,10 +4,9 @@ It has no state that anybody relies on, and ends when its channel does, however 
 """
 
 import asyncio
-import itertools
 import socket
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -42,7 +41,6 @@ class Worker:
         self._is_peer_closed = asyncio.Event()
         self._channel = Channel(channel_socket, self._handle_message, self._is_peer_closed.set)
         self._descriptors = descriptors
-        self._request_ids = itertools.count()
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # by request id
         self._shared_objects: dict[int, object] = {}
         self._report: WorkerReport | None = None  # it is yet to be sent
@@ -63,19 +61,10 @@ class Worker:
         """It has ended one connection."""
         self._schedule_report().errors.append(repr(context.get("exception") or context["message"]))
 
-    def submit_request(
-        self,
-        connection_id: int,
-        start_time: float,
-        route: str,
-        query: Mapping[str, str],
-        body: bytes,
-        send_answer: Callable[[Answer], None],
-    ) -> None:
+    def submit_request(self, request: PhoneRequest, send_answer: Callable[[Answer], None]) -> None:
         if self._channel.unsent_bytes > MAX_UNSENT_BYTES:
             raise RefusalError("overloaded", "this server does not keep up with its requests")
-        self._callbacks[request_id := next(self._request_ids)] = send_answer
-        request = PhoneRequest(request_id, connection_id, start_time, route, query, body)
+        self._callbacks[request.request_id] = send_answer
         self._channel.send_message(request)
 
     def report_own_answer(self, route: str, status_code: int, seconds: float) -> None:

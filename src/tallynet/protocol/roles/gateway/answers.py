@@ -36,6 +36,8 @@ class Answer(NamedTuple):
     status_code: int
     body: bytes  # sections below status 400, otherwise text
     retry_after_seconds: int | None = None
+    # Unless it is 0, an equal request gets an equal answer while `Routes` has this version.
+    state_version: int = 0
 
 
 class RefusalError(Exception):

@@ -32,6 +32,7 @@ from tallynet.voter_protocol.bodies import (
     MAX_LIST_COUNT,
     Body,
     Response,
+    Status,
     Transfer,
     decode_body,
     encode_body,
@@ -116,6 +117,20 @@ class Routes:
         self._phone_limiter = RateLimiter(
             "requests of a phone", PHONE_REQUESTS_PER_SECOND, PHONE_REQUEST_BURST
         )
+        self._state: tuple[Status, int] | None = None  # with the number of server lists
+        self._state_version = 0
+
+    def get_state_version(self) -> int:
+        """Return a number that changes when a reusable answer of `GET /v1/state` does, or 0.
+
+        With 0, no answer is reusable: a request could be refused, or is paced.
+        """
+        if self._explain_outage() or self._pacer.is_limited or self._is_removed():
+            return 0
+        state = (self._view.get_status(), len(self._history.keyring.server_lists))
+        if state != self._state:
+            self._state, self._state_version = state, self._state_version + 1
+        return self._state_version
 
     def handle_request(
         self,
@@ -196,12 +211,13 @@ class Routes:
         round_number = max(parameters.after + 1, oldest_round)
         is_final = round_number <= status.last_final_round
         sections: dict[str, Any] = {"status": status}
+        version = 0 if parameters.settings else self.get_state_version()  # it omits the settings
         if parameters.settings:
             settings = self._history.get_settings(round_number + is_final)
             sections["settings"] = msgspec.json.encode(settings)
         if round_number > status.last_decided_round:
             self._check_availability()
-            self._send_body(request, 200, **sections)
+            self._send_body(request, 200, version, **sections)
             return
         is_next = round_number == parameters.after + 1
         # No later final round exists to which `backlog` could skip.
@@ -213,14 +229,15 @@ class Routes:
             if parameters.payload == transfer.payload_digest.hex():
                 transfer = replace(transfer, offset=min(parameters.offset, transfer.size))
             sections |= {"transfer": transfer, "payload": payload[transfer.offset :]}
-        send_certificate: CertificateCallback = partial(self._send_certificate, request, **sections)
         if not is_final:  # a server that is cut off would hide that the round has become final
             self._check_availability()
         if (certificate := self._results.find_certificate(round_number, is_final)) is not None:
-            send_certificate(certificate)
+            version = 0 if is_skipped else version  # lost labels can return
+            self._send_certificate(request, certificate, version, **sections)
             return
         self._check_availability()
         self._collector.check_capacity()
+        send_certificate: CertificateCallback = partial(self._send_certificate, request, **sections)
         self._results.collect_certificate(round_number, is_final, send_certificate)
 
     def _handle_confirmation(self, request: _Request) -> None:
@@ -391,22 +408,28 @@ class Routes:
         self._disk.call_after_sync(partial(send_answer, answer))
 
     def _send_certificate(
-        self, request: _Request, outcome: Signed | RefusalError, **sections: Any
+        self,
+        request: _Request,
+        outcome: Signed | RefusalError,
+        state_version: int = 0,
+        **sections: Any,
     ) -> None:
         if isinstance(outcome, Signed) and (payload := sections.get("payload")):
             outcome = self._pacer.reserve_uplink(len(payload)) or outcome
         if isinstance(outcome, RefusalError):
             request.send_answer(outcome.answer)
         else:
-            self._send_body(request, 200, signed=outcome, **sections)
+            self._send_body(request, 200, state_version, signed=outcome, **sections)
 
-    def _send_body(self, request: _Request, status_code: int, **sections: Any) -> None:
+    def _send_body(
+        self, request: _Request, status_code: int, state_version: int = 0, **sections: Any
+    ) -> None:
         start = request.parameters.list_sequence
         lists = self._history.keyring.server_lists[start : start + MAX_LIST_COUNT]
         if len(lists) == MAX_LIST_COUNT:
             sections = {}
         body = Body(server_lists=tuple(item.signed for item in lists), **sections)
-        request.send_answer(Answer(status_code, encode_body(body)))
+        request.send_answer(Answer(status_code, encode_body(body), state_version=state_version))
 
 
 ROUTES = {
