@@ -19,60 +19,8 @@ from tests.simulation.seeded_bugs import SEEDED_BUGS
 from tests.simulation.seeds import SEEDS, is_affordable
 
 FIRST_SEEDS = range(200)
-# Append each seed that fails. A change to the protocol or to the generator changes a seed's run, so
-# each bug also has a directed test in this directory.
-FAILED_SEEDS = [
-    266,
-    290,
-    382,
-    461,
-    699,
-    715,
-    856,
-    908,
-    1036,
-    1049,
-    983,
-    1001,
-    1128,
-    1136,
-    1168,
-    1322,
-    1462,
-    1750,
-    2776,
-    3536,
-    8247,
-    11187,
-    12003,
-    12562,
-    12759,
-    12938,
-    13284,
-    13961,
-    14553,
-    16510,
-    16835,
-    17442,
-    19441,
-    21584,
-    72794,
-    500185,
-    502872,
-    1010810,
-    1032852,
-    1040038,
-    3201874,
-    7100050,
-    1410160,
-    1503253,
-    1503321,
-    1503344,
-    2200140,
-    2300129,
-]
 CHECKED_SEEDS = sorted(
-    {*SEEDS, *FIRST_SEEDS, *FAILED_SEEDS}
+    {*SEEDS, *FIRST_SEEDS}
     | {seed for seed in range(300) if is_affordable(seed, _generate_scenario_without_handover)}
 )
 

@@ -26,7 +26,7 @@ class Churn:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
         self._chain = simulation.chain
-        self._random = simulation.random
+        self._random = simulation.get_choice_log("churn")
         self._round_number = 0
         self._voters: set[int] = set()  # those that have submitted a vote in this round
         self._leaving: set[int] = set()
@@ -84,7 +84,7 @@ class Churn:
             self._simulation.clients[peer].submit_vote(self._round_number)
 
     def _request_removal(self, peer: int) -> None:
-        process = self._simulation.nodes[self._random.randrange(_CONTACT_COUNT)].process
+        process = self._simulation.nodes[self._random.randint(0, _CONTACT_COUNT - 1)].process
         if process is not None and process.peer.is_ready:
             self._simulation.request_removal(process, [peer])
 

@@ -14,7 +14,6 @@ class DailyCycle:
         self.is_active = False
         self._simulation = simulation
         self._scheduler = simulation.scheduler
-        self._random = simulation.random
         self._sleep = simulation.scenario.sleep
         simulation.hooks.on_answer.append(self._handle_answer)
 
@@ -22,18 +21,21 @@ class DailyCycle:
         self.is_active = self._sleep.day_seconds > 0
         self._start_day()
 
+    def _draw_fraction(self, event: str, node: Node) -> float:
+        return self._simulation.get_choice_log(f"{event} of phone {node.index}").random()
+
     def _start_day(self) -> None:
         if self.is_active:
             self._scheduler.call_later(self._sleep.day_seconds, self._start_day)
             for node in self._simulation.nodes.values():
                 if node.member.is_intermittent:
-                    share = self._random.random() * self._sleep.waking_fraction
-                    delay = share * self._sleep.day_seconds
+                    fraction = self._draw_fraction("start", node) * self._sleep.waking_fraction
+                    delay = fraction * self._sleep.day_seconds
                     self._scheduler.call_later(delay, self._start_visit, node)
 
     def _start_visit(self, node: Node) -> None:
         if self.is_active and node.process is None:
-            if self._random.random() < self._sleep.wipe_probability:
+            if self._draw_fraction("wipe", node) < self._sleep.wipe_probability:
                 self._simulation.hooks.add_note(f"peer {node.index} loses its disk")
                 self._simulation.wipe_peer(node.index)
             node.start_process()
@@ -57,11 +59,12 @@ class DailyCycle:
         is_open = round_number > self._simulation.last_final_round
         is_acknowledged = answer == VoteState.ACKNOWLEDGED.value
         if process.node.member.is_intermittent and is_open and is_acknowledged:
-            delay = self._random.random() * self._sleep.max_stay_seconds
+            delay = self._draw_fraction("stay", process.node) * self._sleep.max_stay_seconds
             self._scheduler.call_later(delay, self._stop_process, process)
 
     def _stop_process(self, process: Process) -> None:
         if self.is_active and process.is_running:
-            is_silent = self._random.random() < _SILENT_STOP_PROBABILITY
+            node = process.node
+            is_silent = self._draw_fraction("stop", node) < _SILENT_STOP_PROBABILITY
             self._simulation.network.transports[process.index].is_silent = is_silent
-            process.node.stop_process(is_batch_kept=self._random.random() < 0.3)
+            node.stop_process(is_batch_kept=self._draw_fraction("stop", node) < 0.3)

@@ -38,7 +38,11 @@ class FaultInjector:
     def __init__(self, simulation: Simulation, bounds: FaultBounds) -> None:
         self._simulation = simulation
         self._scenario = simulation.scenario
-        self._random = simulation.random
+        # Of the fault that is being injected; see `_bind_choices`. Draws that depend on the
+        # protocol's messages and writes use `_generator`, and are not part of the schedule.
+        self._random = simulation.get_choice_log("fault 1")
+        self._generator = simulation.random
+        self._fault_count = 0
         self._bounds = bounds
         self._is_active = False
         self._resume_time = 0.0  # no fault is drawn before it
@@ -95,12 +99,27 @@ class FaultInjector:
 
     # Timing and targets
 
+    def _bind_choices(
+        self, action: Callable[..., object], log_name: str | None = None
+    ) -> Callable[..., None]:
+        """Let `action` draw from the log `log_name` or, by default, that of the current fault."""
+        log = self._random if log_name is None else self._simulation.get_choice_log(log_name)
+
+        def run_action(*arguments: object) -> None:
+            if self._is_active:
+                self._random = log
+                action(*arguments)
+
+        return run_action
+
     def _call_later(self, delay: float, action: Callable[[], object]) -> None:
-        self._simulation.scheduler.call_later(delay, lambda: self._is_active and action())
+        self._simulation.scheduler.call_later(delay, self._bind_choices(action))
 
     def _schedule_next_fault(self) -> None:
-        delay = self._random.expovariate(1 / self._scenario.fault_interval_seconds)
-        self._call_later(delay, self._draw_fault)
+        self._fault_count += 1
+        log_name, rate = f"fault {self._fault_count}", 1 / self._scenario.fault_interval_seconds
+        delay = self._simulation.get_choice_log(log_name).expovariate(rate)
+        self._call_later(delay, self._bind_choices(self._draw_fault, log_name))
 
     def _draw_fault(self) -> None:
         self._schedule_next_fault()
@@ -109,7 +128,8 @@ class FaultInjector:
         weights = self._scenario.fault_weights
         (fault,) = self._random.choices(list(weights), list(weights.values()))
         if self._random.random() < self._scenario.trigger_probability:
-            self._armed[self._random.choice(_TRIGGERS)] = partial(self._inject_fault, fault)
+            inject_fault = self._bind_choices(partial(self._inject_fault, fault))
+            self._armed[self._random.choice(_TRIGGERS)] = inject_fault
         else:
             self._inject_fault(fault, self._draw_target())
 
@@ -127,39 +147,42 @@ class FaultInjector:
     def _handle_write(self, process: Process, batch: WriteBatch) -> None:
         if not self._is_active:
             return
-        if self._random.random() < 0.3 or not self._snapshots[process.index]:
+        if self._generator.random() < 0.3 or not self._snapshots[process.index]:
             snapshots = self._snapshots[process.index]
             snapshots.append(process.node.storage.copy_contents())
             if len(snapshots) > _MAX_SNAPSHOT_COUNT:
-                del snapshots[self._random.randrange(_MAX_SNAPSHOT_COUNT)]
+                del snapshots[self._generator.randrange(_MAX_SNAPSHOT_COUNT)]
         for key in batch.rows:
             self._fire_trigger(key.table, process.node, self._scenario.max_sync_seconds)
 
     def _fire_trigger(self, trigger: type | Table, node: Node, max_delay: float) -> None:
         # Not always the first occurrence, which is mostly a Prepare or a promise.
-        if trigger in self._armed and self._random.random() < 0.4:
+        if trigger in self._armed and self._generator.random() < 0.4:
             self._call_later(
-                self._random.random() * max_delay, partial(self._armed.pop(trigger), node)
+                self._generator.random() * max_delay, partial(self._armed.pop(trigger), node)
             )
 
     def _handle_answer(self, process: Process, round_number: int, _: str) -> None:
         times = self._simulation.clients[process.index].answer_times
         time = times.get((round_number, VoteState.ACKNOWLEDGED.value))
         is_new = time == self._simulation.scheduler.now
-        if is_new and self._random.random() < self._scenario.workload.sleep_probability:
-            self._call_later(0, partial(self._crash_node, process.node))
+        if is_new and self._generator.random() < self._scenario.workload.sleep_probability:
+            crash_node = partial(self._crash_node, process.node)
+            self._call_later(0, self._bind_choices(crash_node, f"sleep of peer {process.index}"))
 
     def _draw_duration(self) -> float:
         return self._random.random() ** 2 * self._scenario.max_fault_seconds
 
     def _draw_target(self) -> Node:
         """Return any node or, as often, one that it takes for the proposer or its cell's leader."""
-        node = self._random.choice(list(self._simulation.nodes.values()))
+        node = self._simulation.nodes[self._random.choice(list(self._simulation.nodes))]
         if node.process is None:
             return node
         status = node.process.peer.requests.get_status()
-        role = self._random.choice([None, None, status.proposer, status.cell_leader])
-        return node if role is None else self._simulation.nodes[role]
+        peers = {"itself": None, "proposer": status.proposer, "leader": status.cell_leader}
+        roles = self._simulation.get_choice_log(f"target of fault {self._fault_count - 1}")
+        peer = peers[roles.choice(["itself", "itself", "proposer", "leader"])]
+        return node if peer is None else self._simulation.nodes[peer]
 
     def _draw_group(self, node: Node) -> list[int]:
         """Return `node` and some others: of the whole network, or of the holders of its cell."""
@@ -302,7 +325,7 @@ class FaultInjector:
         if not (self._is_active and self._is_corruption_armed and type(message) is StoreFragments):
             return
         first, *others = message.fragments
-        if first[:2] not in self._corrupted_votes and self._random.random() < 0.5:
+        if first[:2] not in self._corrupted_votes and self._generator.random() < 0.5:
             self._is_corruption_armed = False
             self._corrupted_votes.add(first[:2])
             ledger = self._simulation.ledger.heights[message.height]
@@ -341,7 +364,7 @@ class FaultInjector:
                     if not self._replace_disk(simulation.nodes[peer], None if is_wipe else snapshot)
                 )
 
-        self._armed[trigger] = forget_commit
+        self._armed[trigger] = self._bind_choices(forget_commit)
 
     def _start_split(self, peers: Iterable[int]) -> Cut:
         """Cut `peers` off, and suspend other faults, which would prevent any commit."""

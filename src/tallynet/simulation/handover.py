@@ -25,7 +25,7 @@ _FAULT_SECONDS = (0.5, 2, 2, 10, 10, 40, 700)  # the last exceeds every timer of
 class Handover:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
-        self._random = simulation.random
+        self._random = simulation.get_choice_log("handover")
         self._traffic = Traffic(simulation)
         self._old_peers: list[int] = []
         self._new_servers: list[int] = []
@@ -124,7 +124,7 @@ class Handover:
 
     def _lose_replies(self, process: Process, _: int, frame: list[Message]) -> None:
         """Lose only copies of final rounds, so that rounds can continue."""
-        if self._random.random() < self._reply_loss_probability:
+        if self._simulation.random.random() < self._reply_loss_probability:
             final = self._simulation.chain.finals[self._simulation.last_final_round]
             frame[:] = [
                 message

@@ -23,7 +23,7 @@ _MAX_DISK_COUNT = 8
 class Maintenance:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
-        self._random = simulation.random
+        self._random = simulation.get_choice_log("maintenance")
         self._backups: dict[int, Storage] = {}
 
     def run_scenario(self) -> None:

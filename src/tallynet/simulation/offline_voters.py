@@ -23,7 +23,7 @@ class OfflineVoters:
     def __init__(self, simulation: Simulation, bounds: FaultBounds, timeout: float) -> None:
         self._simulation = simulation
         self._chain = simulation.chain
-        self._random = simulation.random
+        self._random = simulation.get_choice_log("offline voters")
         self._bounds = bounds
         self._timeout = timeout  # of each step
         self._round_number = simulation.last_final_round + 1

@@ -35,7 +35,7 @@ class PartialLinks:
     ) -> None:
         self._simulation = simulation
         self._network = simulation.network
-        self._random = simulation.random
+        self._random = simulation.get_choice_log("partial links")
         self._bounds = bounds
         self._traffic = traffic
         self._timeout = timeout  # of each round

@@ -41,7 +41,7 @@ class Phases:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
         self._scenario = simulation.scenario
-        self._random = simulation.random
+        self._random = simulation.get_choice_log("phases")
         self._bounds = FaultBounds(simulation)
         self._retention = RetentionChecker(simulation)
         self._traffic = Traffic(simulation)
@@ -131,13 +131,23 @@ class Phases:
         injector.start_faults()
         self._traffic.start_voting(scenario.round_count, scenario.workload)
         self._traffic.start_random_requests()
-        end_time = simulation.scheduler.now + scenario.safety_seconds
+        self._wait_for_end_of_faults()
+        self._traffic.stop_random_requests()
+        injector.stop_faults()
+
+    def _wait_for_end_of_faults(self) -> None:
+        """A stored schedule runs for its recorded time, also if the rounds have become faster."""
+        simulation, scenario, schedule = self._simulation, self._scenario, self._simulation.schedule
+        if schedule.safety_seconds is not None:
+            for _ in range(schedule.safety_seconds):
+                simulation.scheduler.advance_time(1.0)
+            return
+        end_time, schedule.safety_seconds = simulation.scheduler.now + scenario.safety_seconds, 0
         while simulation.scheduler.now < end_time and (
             simulation.last_final_round < scenario.round_count
         ):
+            schedule.safety_seconds += 1
             simulation.scheduler.advance_time(1.0)
-        self._traffic.stop_random_requests()
-        injector.stop_faults()
 
     def _run_liveness_phase(self) -> None:
         """Only the core, a random set of peers that is just large enough, can communicate."""
@@ -174,7 +184,8 @@ class Phases:
             self._add_to_core(peers)
 
     def _add_to_core(self, candidates: PeerSet) -> None:
-        simulation, peer = self._simulation, self._random.choice(list(candidates - self._core))
+        simulation = self._simulation
+        peer = simulation.get_choice_log("core").choice(list(candidates - self._core))
         self._core |= PeerSet.from_indices([peer])
         simulation.hooks.add_note(f"peer {peer} is added to the core")
         for cut in [cut for cut in simulation.network.cuts if peer in cut.sources]:

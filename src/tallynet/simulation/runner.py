@@ -9,6 +9,7 @@ from multiprocessing import get_context
 from tallynet.protocol.environment.marks import Mark
 from tallynet.simulation.phases import Phases
 from tallynet.simulation.scenario import Scenario, generate_scenario
+from tallynet.simulation.schedule import Schedule
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.trace import attach_trace
 from tallynet.simulation.violation import ViolationError
@@ -29,6 +30,7 @@ class RunResult:
     virtual_seconds: float
     marks: Counter[Mark]
     failure: Failure | None
+    schedule: Schedule
 
 
 def run_seed(seed: int, write_trace_line: Callable[[str], None] | None = None) -> RunResult:
@@ -36,9 +38,12 @@ def run_seed(seed: int, write_trace_line: Callable[[str], None] | None = None) -
 
 
 def run_scenario(
-    scenario: Scenario, write_trace_line: Callable[[str], None] | None = None
+    scenario: Scenario,
+    write_trace_line: Callable[[str], None] | None = None,
+    schedule: Schedule | None = None,
 ) -> RunResult:
-    simulation = Simulation(scenario)
+    """With `schedule`, inject its faults instead of drawing new ones."""
+    simulation = Simulation(scenario, schedule=schedule)
     if write_trace_line is not None:
         attach_trace(simulation, write_trace_line)
     failure = None
@@ -58,6 +63,7 @@ def run_scenario(
         simulation.scheduler.now,
         simulation.count_marks(),
         failure,
+        simulation.schedule,
     )
 
 

@@ -24,6 +24,7 @@ from tallynet.simulation.node import Environment, Hooks, Node, Process
 from tallynet.simulation.phone_checker import check_phone_requests
 from tallynet.simulation.promises import FinalRound, PromiseChecker
 from tallynet.simulation.scenario import OPERATOR_PRIVATE_KEY, Scenario
+from tallynet.simulation.schedule import ChoiceLog, Schedule
 from tallynet.simulation.scheduler import Scheduler
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
@@ -36,11 +37,16 @@ class Simulation:
     """No process runs at first. Any method that advances the time can raise `ViolationError`."""
 
     def __init__(
-        self, scenario: Scenario, read_cpu_time: Callable[[int], float] | None = None
+        self,
+        scenario: Scenario,
+        read_cpu_time: Callable[[int], float] | None = None,
+        schedule: Schedule | None = None,
     ) -> None:
         self.scenario = scenario
         self.scheduler = Scheduler()
         self.random = Random(f"run {scenario.seed}")
+        self.schedule = schedule or Schedule()
+        self._choice_logs: dict[str, ChoiceLog] = {}
         self.hooks = Hooks()
         self.clients: dict[int, Client] = {}
         self._environment = Environment(
@@ -72,6 +78,13 @@ class Simulation:
     def last_final_round(self) -> int:
         """By the decisions. That round may still wait for confirmations."""
         return len(self.chain.finals)
+
+    def get_choice_log(self, name: str) -> ChoiceLog:
+        """Return the source of the random choices that `schedule` has under `name`."""
+        if name not in self._choice_logs:
+            choices = self.schedule.logs.setdefault(name, [])
+            self._choice_logs[name] = ChoiceLog(self.random, choices)
+        return self._choice_logs[name]
 
     def sign_change(self, change: SignedChange) -> SignedChange:
         return sign_change(change, OPERATOR_PRIVATE_KEY, self.scenario.genesis.compute_digest())
