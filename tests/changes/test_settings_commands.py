@@ -39,6 +39,7 @@ def test_each_round_is_read_and_audited_under_its_own_settings(create_running_cl
     run_round(clients, 3)
 
     output = set_settings(cluster, "--minimum-label-votes=1", "--retained-rounds=50")
+    assert output.startswith("Waiting up to ")
     assert "is recorded, and applies once the open round is final" in output
     assert clients[0].get_status().minimum_label_votes == 2
     run_round(clients, 4)

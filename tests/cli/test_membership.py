@@ -264,7 +264,8 @@ def test_refused_removal_is_reported_and_blocks_no_later_one(create_running_clus
     assert (pending.count, pending.state) == (2, "refused")
 
     run_operator_command("revoke", cluster, 3)
-    assert "has applied 1 removal" in run_command(*arguments, cluster.directory / "revoke")
+    output = run_command(*arguments, cluster.directory / "revoke")
+    assert output.index("Waiting up to ") < output.index("has applied 1 removal")
     assert client.get_status().pending_removals is None
     assert [member.index for member in client.get_members().members] == [0, 1, 2]
 

@@ -61,6 +61,22 @@ def test_phones_learn_from_each_other_in_visits(text_network):
     assert "has another decision on this phone" in output
 
 
+def test_visit_names_the_labels_that_it_stores_once(tmp_path):
+    with create_network(tmp_path / "network", 3, 1, straggler_timeout_seconds=0.1) as network:
+        network.start_servers(network.servers)
+        for index in network.servers:
+            network.clients[index].submit_vote(1, generate_vote(1, index))
+        path = network.get_path(3)
+
+        def run_visit_with_labels():
+            output = run_command("visit", path)
+            return output if LabelArchive(path).find_last_round() else None
+
+        expected_line = f"round 1: labels stored in {path}/state/labels/1.npz\n"
+        assert expected_line in wait_until(run_visit_with_labels)
+        assert "labels stored" not in run_command("visit", path)
+
+
 def test_learning_visit_refuses_another_task_before_it_writes_or_votes(text_network, tmp_path):
     text_network.start_servers(text_network.servers)  # only they know of later tasks
     (tmp_path / "public.txt").write_text("other words\n")

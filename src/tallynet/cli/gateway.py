@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE, PORT, SECONDS
-from tallynet.cli.signing import check_output_path, decision_timeout_option
+from tallynet.cli.signing import check_output_path, decision_timeout_option, print_wait_notice
 from tallynet.client import Client
 from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority, read_tls_root
 from tallynet.cluster.gateways import (
@@ -123,6 +123,7 @@ def publish_list(
     if not (request_paths or (directory / SERVER_LIST_NAME).exists()):  # after `gateway init`
         request_paths = tuple(sorted(directory.glob(f"{PEERS_NAME}/*/{REQUEST_NAME}")))
     added = [read_document(path, GatewayRequest) for path in request_paths]
+    print_wait_notice(timeout)
     client = Client.from_peer_directory(peer_directory)
     orders = sign_server_list(directory, client, added, removed, root, first_replaced_round or 0)
     newest = submit_server_list(directory, client, orders, timeout)

@@ -15,6 +15,7 @@ from tallynet.cli.signing import (
     check_output_path,
     decision_timeout_option,
     peer_option,
+    print_wait_notice,
 )
 from tallynet.client import ApiError, Client
 from tallynet.cluster import key_orders
@@ -108,6 +109,7 @@ def submit_orders(peer_directory: Path, orders_path: Path, timeout: float) -> No
     if not (orders := read_document(orders_path, tuple[KeyOrder, ...])):
         raise OperatorError(f"{orders_path} has no key order")
     client = Client.from_peer_directory(peer_directory)
+    print_wait_notice(timeout)
     key_orders.submit_orders(client, orders, timeout)
     click.echo(f"The network has applied {_describe_order(orders[-1])}.")
     for order in orders[:-1]:

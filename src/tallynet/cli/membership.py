@@ -15,7 +15,7 @@ from tallynet.cli.options import (
     SECONDS,
     single_server_option,
 )
-from tallynet.cli.signing import check_output_path, peer_option
+from tallynet.cli.signing import check_output_path, peer_option, print_wait_notice
 from tallynet.client import Client
 from tallynet.cluster import roster
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
@@ -163,6 +163,7 @@ def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -
             "removed server running until the devices that it has signed before have joined.",
             err=True,
         )
+    print_wait_notice(timeout)
     leaving = submit_batch(client, removals, listing, timeout)
     if applied_count := len(indices) - len(leaving):
         click.echo(f"The network has applied {format_count(applied_count, 'removal')}.")

@@ -7,7 +7,7 @@ import click
 import msgspec
 
 from tallynet.cli.options import EXISTING_DIRECTORY, ROUND_NUMBER
-from tallynet.cli.signing import decision_timeout_option
+from tallynet.cli.signing import decision_timeout_option, print_wait_notice
 from tallynet.client import Client
 from tallynet.cluster.settings_orders import format_changes, order_settings
 from tallynet.protocol.genesis import Settings
@@ -87,9 +87,9 @@ def change_settings(
     changes: SettingChanges = {name: value for name, value in values.items() if value is not None}
     if not changes:
         raise click.UsageError("Give at least one setting.")
-    report_order(
-        order_settings(directory, Client.from_peer_directory(peer_directory), changes, timeout)
-    )
+    client = Client.from_peer_directory(peer_directory)
+    print_wait_notice(timeout)
+    report_order(order_settings(directory, client, changes, timeout))
     if changes.keys() & {"quorum_percent", "minimum_label_votes"}:
         click.echo(
             "If this raises the quorum or the minimum, and the network has phones, run "

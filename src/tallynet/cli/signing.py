@@ -14,6 +14,7 @@ from tallynet.cluster.manifest import MANIFEST_NAME, OPERATOR_KEY_NAME
 from tallynet.cluster.phone_ledger import PHONE_LEDGER_NAME
 from tallynet.cluster.signer import ENROLLMENT_KEY_NAME, NEXT_OPERATOR_KEY_NAME
 from tallynet.errors import OperatorError
+from tallynet.protocol.environment.timing import Timing
 from tallynet.runtime.api.bodies import PeerStatus
 from tallynet.runtime.directory import GENESIS_NAME
 
@@ -31,6 +32,14 @@ peer_option = click.option(
     help="Directory of a running peer whose registry completes the ledger, as after a restore. "
     "By default, any peer of DIRECTORY that runs.",
 )
+
+
+def print_wait_notice(timeout_seconds: float) -> None:
+    click.echo(
+        f"Waiting up to {timeout_seconds:g} s for the network's decision. While a round is open "
+        f"for votes, it collects changes for {Timing().membership_delay_seconds:g} s first.",
+        err=True,
+    )
 
 
 def wait_for_status(

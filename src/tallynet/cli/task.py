@@ -7,7 +7,7 @@ import click
 
 from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, ROUND_NUMBER, SECONDS
 from tallynet.cli.settings import report_order
-from tallynet.cli.signing import decision_timeout_option
+from tallynet.cli.signing import decision_timeout_option, print_wait_notice
 from tallynet.client import Client
 from tallynet.cluster.task_orders import publish_task
 from tallynet.errors import OperatorError
@@ -57,6 +57,7 @@ def publish_task_file(
         except ValueError as error:
             raise click.UsageError(str(error)) from error
     client = Client.from_peer_directory(peer_directory)
+    print_wait_notice(timeout)
     report_order(publish_task(directory, client, settings, content, timeout))
 
 

@@ -6,7 +6,7 @@ import click
 
 from tallynet.cli.options import EXISTING_DIRECTORY
 from tallynet.cli.settings import report_order
-from tallynet.cli.signing import decision_timeout_option
+from tallynet.cli.signing import decision_timeout_option, print_wait_notice
 from tallynet.client import Client
 from tallynet.cluster.settings_orders import order_settings
 from tallynet.cluster.signer import open_signer
@@ -72,4 +72,5 @@ def raise_cluster_version(
             f"the release on {format_peers(absent)} is unknown. Start or remove each such peer, "
             "or pass --allow-unreachable"
         )
+    print_wait_notice(timeout)
     return report_order(order_settings(directory, client, {"cluster_version": version}, timeout))

@@ -7,6 +7,7 @@ import click
 from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, ROUND_NUMBER, SECONDS
 from tallynet.client import load_vote
 from tallynet.phone import Outcome, Phone, VisitReport
+from tallynet.phone.interface import FinalLabels
 from tallynet.phone.label_archive import LabelArchive
 from tallynet.phone.phone import DEFAULT_TIMEOUT_SECONDS
 from tallynet.tally.vector import Vector
@@ -35,6 +36,11 @@ class _FixedVote(LabelArchive):
         super().__init__(phone_directory)
         self._task_digest, self._ready_task_digest = task_digest, ready_task_digest
         self._votes = {vote[0]: load_vote(vote[1])} if vote else {}
+
+    def accept_labels(self, labels: FinalLabels) -> None:
+        super().accept_labels(labels)
+        path = self.get_path(labels.round_number)
+        click.echo(f"round {labels.round_number}: labels stored in {path}")
 
     def has_task(self, task: Task) -> bool:
         return task.task_digest in (self._task_digest, self._ready_task_digest)

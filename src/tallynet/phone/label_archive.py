@@ -28,14 +28,14 @@ class LabelArchive(LabelStore):
         np.savez_compressed(content := io.BytesIO(), allow_pickle=False, **fields)
         create_private_directory(self._directory.parent)
         create_private_directory(self._directory)
-        replace_file(self._get_path(labels.round_number), content.getvalue())
+        replace_file(self.get_path(labels.round_number), content.getvalue())
         for number in self._list_rounds() if self._retained_count else ():
             if number <= labels.round_number - (self._retained_count or 0):
-                self._get_path(number).unlink()
+                self.get_path(number).unlink()
 
     def discard_rounds(self, first_round: int) -> None:
         for round_number in range(self.find_last_round(), first_round - 1, -1):
-            self._get_path(round_number).unlink(missing_ok=True)
+            self.get_path(round_number).unlink(missing_ok=True)
         if self._directory.exists():
             sync_directory(self._directory)
 
@@ -43,7 +43,7 @@ class LabelArchive(LabelStore):
         return max(self._list_rounds(), default=0)
 
     def read_labels(self, round_number: int) -> FinalLabels | None:
-        if not (path := self._get_path(round_number)).exists():
+        if not (path := self.get_path(round_number)).exists():
             return None
         try:
             with np.load(path) as arrays:
@@ -56,5 +56,5 @@ class LabelArchive(LabelStore):
         stems = (path.stem for path in self._directory.glob("*.npz"))
         return list(map(int, filter(str.isdecimal, stems)))
 
-    def _get_path(self, round_number: int) -> Path:
+    def get_path(self, round_number: int) -> Path:
         return self._directory / f"{round_number}.npz"
