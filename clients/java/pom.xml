@@ -6,7 +6,7 @@
 
   <groupId>org.tallynet</groupId>
   <artifactId>tallynet</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <name>tallynet for Java</name>
   <description>A client of the tallynet voter protocol, for Java 8 and Android API 26.</description>
 
