@@ -1,4 +1,4 @@
-"""Export the share of one host from a cluster directory."""
+"""Export the bundle of one host from a cluster directory."""
 
 import shutil
 from pathlib import Path
