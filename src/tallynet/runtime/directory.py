@@ -26,7 +26,7 @@ from tallynet.runtime.files import (
 from tallynet.runtime.gateway.config import GatewayConfig, read_gateway_config
 from tallynet.runtime.keys import derive_peer_public_key
 from tallynet.runtime.listen_options import ListenOptions
-from tallynet.runtime.witness import COMMITS_NAME
+from tallynet.runtime.rollback_markers import COMMITS_NAME
 
 CONFIG_FORMAT_VERSION = 1
 CONFIG_NAME = "peer.json"

@@ -31,7 +31,7 @@ from tallynet.runtime.database import (
     verify_row,
 )
 from tallynet.runtime.key_index import KeyIndex
-from tallynet.runtime.witness import DatabaseSummary, RollbackMarkers
+from tallynet.runtime.rollback_markers import DatabaseSummary, RollbackMarkers
 from tallynet.runtime.writer_thread import WriterThread
 
 MAX_WAL_BYTES = 4 * 2**20
