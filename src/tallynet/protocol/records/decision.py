@@ -106,7 +106,6 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     needs_confirmations: bool = False  # whether its `Final` waits for them; see `Finality`
     stored: tuple[Sum, ...] = ()  # of this round or of final ones; their keepers have fsynced them
     resets_codec: bool = False  # until the next `Final`, votes and labels have no reference
-    cluster_version: Natural = 0  # reserved: an acceptor refuses any other value
     order_verdicts: bytes = b""  # of a `Final`, on pending orders; see settings_history.py
     # Final rounds without a sum, of which every server lacks a vote or a closed set. A later sum
     # revokes that: a voter or a backup can return with it.

@@ -170,8 +170,6 @@ class FleetAcceptor(DurableAcceptor):
             raise RemoteProtocolError("a peer joins with an index that is already used")
         if any(map(epoch.registry.names_other_key, decision.removals + decision.accepted_removals)):
             raise RemoteProtocolError("a removal names another key than the registered one")
-        if decision.cluster_version:
-            raise RemoteProtocolError("the decision sets cluster_version")
         check_verdicts(self._verifier.keyring, epoch.registry, decision)
         check_phone_changes(epoch, decision, self._verifier.keyring.settings.lowest_quorum_percent)
         check_ledger_changes(epoch, decision, self._load_layout)
