@@ -2,7 +2,7 @@
 
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.coordination.peer_services import PeerServices
-from tallynet.protocol.placement.margins import find_required_servers, lacks_redundancy
+from tallynet.protocol.placement.redundancy import find_required_servers, lacks_redundancy
 from tallynet.protocol.roles.proposer.proposer import Proposer
 
 

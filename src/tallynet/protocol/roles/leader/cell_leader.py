@@ -35,8 +35,8 @@ from tallynet.protocol.messages.reports import (
     ClosingStage,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.margins import count_required_holders
 from tallynet.protocol.placement.placement import has_low_bandwidth
+from tallynet.protocol.placement.redundancy import count_required_holders
 from tallynet.protocol.records.cell_log import (
     Admissions,
     CellEntry,

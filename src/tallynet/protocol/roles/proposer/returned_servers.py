@@ -8,7 +8,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.placement.margins import find_required_servers, has_most_holders
+from tallynet.protocol.placement.redundancy import find_required_servers, has_most_holders
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Checkpoint, Final
 
 # Of decisions. Partial links that last cost about one checkpoint in this many rounds.
