@@ -15,7 +15,14 @@ import pytest
 from tallynet.cluster.gateway_authority import GatewayAuthority
 from tallynet.protocol.roles.gateway.answers import Answer
 from tallynet.runtime.event_loop import EventLoop
-from tallynet.runtime.gateway import admission, answer_cache, connections, frontend, worker_pool
+from tallynet.runtime.gateway import (
+    admission,
+    answer_cache,
+    connections,
+    frontend,
+    request_batch,
+    worker_pool,
+)
 from tallynet.runtime.gateway.channel import PhoneRequest
 from tallynet.runtime.gateway.worker import Worker
 from tests.cluster.support import HANG_TIMEOUT_SECONDS
@@ -371,3 +378,31 @@ def test_full_queue_of_the_peer_is_refused_at_once(monkeypatch, tmp_path):
             answers.clear()
 
     asyncio.run(run_test())
+
+
+def test_busy_worker_passes_votes_in_batches_and_delays_no_other_route(monkeypatch):
+    clock = types.SimpleNamespace(monotonic=lambda: now)
+    monkeypatch.setattr(request_batch, "time", clock)
+    now, sent_ids, max_count = 0.0, [], request_batch.MAX_REQUEST_COUNT
+
+    async def run_test():
+        nonlocal now
+        batch = request_batch.RequestBatch(lambda request: sent_ids.append(request.request_id))
+
+        def add_requests(request_ids, route="PUT /v1/vote"):
+            for request_id in request_ids:
+                batch.add_request(PhoneRequest(request_id, 0, 0.0, route, {}, b""))
+
+        add_requests([0, 2, 3])
+        add_requests([1], "GET /v1/state")
+        assert sent_ids == [0, 1]
+        while len(sent_ids) == 2:
+            await asyncio.sleep(0.01)
+        assert sent_ids == [0, 1, 2, 3]
+        add_requests(range(4, 5 + max_count))
+        assert sent_ids == list(range(4 + max_count))
+        now += 2 * request_batch.INTERVAL_SECONDS
+        add_requests([5 + max_count])
+        assert sent_ids == list(range(6 + max_count))
+
+    asyncio.run(asyncio.wait_for(run_test(), HANG_TIMEOUT_SECONDS))

@@ -22,6 +22,7 @@ from tallynet.runtime.gateway.channel import (
     WorkerReport,
 )
 from tallynet.runtime.gateway.frontend import Frontend
+from tallynet.runtime.gateway.request_batch import RequestBatch
 from tallynet.runtime.gateway.tls import load_tls_context
 
 REPORT_DELAY_SECONDS = 0.2
@@ -40,6 +41,7 @@ class Worker:
         self._frontend = Frontend(self, load_tls_context(peer_directory))
         self._is_peer_closed = asyncio.Event()
         self._channel = Channel(channel_socket, self._handle_message, self._is_peer_closed.set)
+        self._batch = RequestBatch(self._channel.send_message)
         self._descriptors = descriptors
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # by request id
         self._shared_objects: dict[int, object] = {}
@@ -65,7 +67,7 @@ class Worker:
         if self._channel.unsent_bytes > MAX_UNSENT_BYTES:
             raise RefusalError("overloaded", "this server does not keep up with its requests")
         self._callbacks[request.request_id] = send_answer
-        self._channel.send_message(request)
+        self._batch.add_request(request)
 
     def report_own_answer(self, route: str, status_code: int, seconds: float) -> None:
         self._schedule_report().own_answers.append((route, status_code, seconds))

@@ -141,7 +141,7 @@ class PhoneVotes:
             arguments = (payload.data, pending.statement.vote_digest, *vote_format[1:])
             job = Job(transcode_vote, (payload.codec, codec), arguments)
             callback = partial(self._handle_job_result, pending, vote_format)
-            self._collector.batcher.submit_job(job, callback)
+            self._outbox.submit_job(job, callback)
             self._transcoding_count += 1
         return pending.encoded
 

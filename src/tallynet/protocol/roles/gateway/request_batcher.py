@@ -1,24 +1,23 @@
 """Delays a gateway's requests to other servers briefly, so that many visits share each frame.
 
 A frame costs both servers more than a vote's bookkeeping does, and the answers to a batch, the
-fragments and the signatures, then travel in batches too. Jobs that run in a row share one
-wake-up of their worker, and its caches. An idle gateway delays nothing.
+fragments and the signatures, then travel in batches too. An idle gateway delays nothing.
 """
 
 import itertools
 import math
-from collections.abc import Callable
 from typing import Any
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.interface import Job
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.gateway import SignatureRequest
 from tallynet.protocol.roles.gateway.tunnel import Tunnel
 
 BATCH_INTERVAL_SECONDS = 0.2
+# Requests of phones arrive in batches too, and their jobs end in several events.
+_GATHERING_FRACTION = 1 / 5  # of the interval: the least wait of a busy gateway's batch
 _ITEM_FIELDS = [
     name for name in SignatureRequest.__struct_fields__ if name not in Message.__struct_fields__
 ]
@@ -36,13 +35,6 @@ class RequestBatcher:
         self._messages: list[tuple[int, Message]] = []
         self._requests: list[SignatureRequest] = []
         self._batch_time = -math.inf  # the earliest for the next batch
-        self._jobs: list[tuple[Job, Callable[[Any], None]]] = []
-        self._job_time = -math.inf  # the same for jobs
-
-    def submit_job(self, job: Job, callback: Callable[[Any], None]) -> None:
-        if not self._jobs:
-            self._clock.call_at(self._job_time, self._start_jobs)
-        self._jobs.append((job, callback))
 
     def send_message(self, peer: int, message: Message) -> None:
         self._schedule_batch()
@@ -53,14 +45,12 @@ class RequestBatcher:
         self._schedule_batch()
         self._requests.append(request)
 
-    def _start_jobs(self) -> None:
-        self._job_time, jobs, self._jobs = self._clock.now + BATCH_INTERVAL_SECONDS, self._jobs, []
-        for job, callback in jobs:
-            self._outbox.submit_job(job, callback)
-
     def _schedule_batch(self) -> None:
-        if not (self._messages or self._requests):
-            self._clock.call_at(self._batch_time, self._send_batch)
+        if self._messages or self._requests:
+            return
+        is_busy = self._clock.now < self._batch_time + 2 * BATCH_INTERVAL_SECONDS
+        gathered_time = self._clock.now + is_busy * _GATHERING_FRACTION * BATCH_INTERVAL_SECONDS
+        self._clock.call_at(max(self._batch_time, gathered_time), self._send_batch)
 
     def _send_batch(self) -> None:
         self._batch_time = self._clock.now + BATCH_INTERVAL_SECONDS
