@@ -7,6 +7,7 @@ import argparse
 import json
 import sys
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from benchmarks.harness.checks import availability, membership, permissions, safety, sleeping, votes
@@ -18,22 +19,29 @@ EXAMPLES_PER_RULE = 5
 
 
 def find_violations(history: History) -> dict[str, list[str]]:
+    return collect_violations(history, [c for module in RULE_MODULES for c in module.CHECKS])
+
+
+def collect_violations(history: History, checks: Iterable[Callable]) -> dict[str, list[str]]:
     """Return the evidence for each violated rule."""
     violations = defaultdict(list)
-    for module in RULE_MODULES:
-        for check in module.CHECKS:
-            for rule, evidence in check(history):
-                violations[rule].append(evidence)
+    for check in checks:
+        for rule, evidence in check(history):
+            violations[rule].append(evidence)
     return dict(violations)
+
+
+def print_violations(violations: dict[str, list[str]]) -> None:
+    for rule, examples in violations.items():
+        print(f"VIOLATION {rule} ({len(examples)})", *examples[:EXAMPLES_PER_RULE], sep="\n  ")
+    print("FAIL" if violations else "PASS")
 
 
 def print_results(history: History) -> bool:
     violations = find_violations(history)
     summary = build_summary(history)
     print(format_summary(summary))
-    for rule, examples in violations.items():
-        print(f"VIOLATION {rule} ({len(examples)})", *examples[:EXAMPLES_PER_RULE], sep="\n  ")
-    print("FAIL" if violations else "PASS")
+    print_violations(violations)
     counts = {rule: len(examples) for rule, examples in violations.items()}
     print(json.dumps({"passed": not violations, "violations": counts, **summary}))
     return not violations

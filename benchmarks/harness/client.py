@@ -30,6 +30,7 @@ PATHS = {
     "exponents": "/v1/rounds/{}/count-exponents",
     "tally": "/v1/rounds/{}/tally",
     "membership": "/v1/membership",
+    "settings": "/v1/settings",
 }
 RESPONSE_MARGIN_SECONDS = 60  # beyond the `timeout` parameter of a request
 LONG_POLL_SECONDS = 30
@@ -54,7 +55,14 @@ class _Status(msgspec.Struct):
     storage_error: str | None
     attempt: int
     height: int
-    key_sequence: int | msgspec.UnsetType = msgspec.UNSET  # 0.1.0 has none
+    key_sequence: int | msgspec.UnsetType = msgspec.UNSET  # 0.1.0 has none, nor the following
+    lost_label_rounds: list[int] | msgspec.UnsetType = msgspec.UNSET
+    lost_tally_rounds: list[int] | msgspec.UnsetType = msgspec.UNSET
+    conflicting_peers: list[int] | msgspec.UnsetType = msgspec.UNSET
+    probe_count: int | msgspec.UnsetType = msgspec.UNSET
+    task_digest: str | msgspec.UnsetType = msgspec.UNSET
+    straggler_timeout_seconds: float | msgspec.UnsetType = msgspec.UNSET
+    cluster_version: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class _FinalRecord(msgspec.Struct):
@@ -186,6 +194,10 @@ def summarize_body(exchange: Exchange, content: bytes) -> dict:
                 return {"state": record["state"]}
             msgspec.convert(record, _FinalRecord)
             return record
+        case "settings":
+            body = json.loads(content)
+            orders = [[o["sequence"], o["state"], o.get("first_round")] for o in body["orders"]]
+            return {"round": body["round"], "settings": body["settings"], "orders": orders}
         case "tally":
             return summarize_tally(scipy.sparse.load_npz(io.BytesIO(content)), exchange.start)
         case "status" | "vote":

@@ -114,6 +114,10 @@ class History:
     def _changing_peers(self) -> list[int]:
         return self.workload.list_peers(*LATE_START_ACTIONS, "remove")
 
+    def get_workload(self, round_number: int) -> Workload:
+        """Return the workload with the task of that round."""
+        return self.workload
+
     def get_registered_peers(self, round_number: int) -> set[int]:
         """A round without a final record has the peers of the last record, or the first peers."""
         record = self.records.get(round_number) or next(reversed(self.records.values()), None)
@@ -260,6 +264,18 @@ class History:
 
 
 def load_history(directory: Path) -> History:
+    exchanges, faults, events = read_history_files(directory)
+    runs = {msgspec.json.encode(event["run"]) for event in events["run"]}
+    if len(runs) != 1:
+        raise ValueError(f"{directory} has the histories of {len(runs)} runs; expected 1")
+    run = msgspec.json.decode(runs.pop(), type=Run)
+    label_files = {path.stem: path for path in directory.rglob("*.labels")}
+    return History(run, run.load_workload(), exchanges, faults, events, label_files)
+
+
+def read_history_files(
+    directory: Path,
+) -> tuple[list[Exchange], list[FaultInterval], defaultdict[str, list[Event]]]:
     """Merge all `.jsonl` and `.jsonl.xz` files below `directory`."""
     exchanges, events, documents = [], defaultdict(list), {}
     for path in sorted(directory.rglob("*.jsonl*")):
@@ -281,14 +297,8 @@ def load_history(directory: Path) -> History:
                 participants = list(itertools.accumulate(event["body"]["participants"]))
                 documents[event["key"]] = event["body"] | {"participants": participants}
         exchanges.extend(requests.values())
-    runs = {msgspec.json.encode(event["run"]) for event in events["run"]}
-    if len(runs) != 1:
-        raise ValueError(f"{directory} has the histories of {len(runs)} runs; expected 1")
-    run = msgspec.json.decode(runs.pop(), type=Run)
     exchanges.sort(key=lambda exchange: exchange.request_time)
-    label_files = {path.stem: path for path in directory.rglob("*.labels")}
-    faults = _pair_marks(events["fault"])
-    return History(run, run.load_workload(), exchanges, faults, events, label_files)
+    return exchanges, _pair_marks(events["fault"]), events
 
 
 def _read_lines(path: Path) -> Iterator[bytes]:

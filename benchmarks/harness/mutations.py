@@ -53,7 +53,7 @@ def rewrite_round(
     history: History, votes: Votes, listed_votes: Votes | None = None, label_offset: int = 0
 ) -> None:
     """Make all peers serve one consistent result: the tally of `votes`."""
-    workload, record = history.workload, history.records[ROUND]
+    workload, record = history.get_workload(ROUND), history.records[ROUND]
     vectors = np.concatenate([generate_variants(workload, ROUND, dict([vote])) for vote in votes])
     tally = tallies.count_votes(vectors, workload.class_count)
     rule = workload.averaged_probe_count, workload.minimum_label_votes

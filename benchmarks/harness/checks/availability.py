@@ -53,6 +53,13 @@ def check_replies(history: History) -> Violations:
     documented = dict(DOCUMENTED_ERRORS)
     if history.workload.minimum_label_votes == 1:  # a learner asks, since the minimum can change
         documented["exponents"] = documented["exponents"] | {(404, "no_counts")}
+    yield from find_undocumented_replies(history, documented)
+    for exchange in history.exchanges:
+        if exchange.status == 410 and exchange.round > last_round - RETAINED_ROUND_COUNT:
+            yield "tally_expired_early", exchange.describe_request()
+
+
+def find_undocumented_replies(history: History, documented: dict[str, set]) -> Violations:
     outages = defaultdict(list)
     for fault in history.faults:
         if fault.kind in ("down", "starting", "paused"):
@@ -71,8 +78,6 @@ def check_replies(history: History) -> Violations:
             error = exchange.status, exchange.body.get("code")
             if error not in documented[exchange.operation]:
                 yield "undocumented_reply", exchange.describe_request()
-            if exchange.status == 410 and exchange.round > last_round - RETAINED_ROUND_COUNT:
-                yield "tally_expired_early", exchange.describe_request()
 
 
 def check_completion(history: History) -> Violations:

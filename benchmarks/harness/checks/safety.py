@@ -68,10 +68,11 @@ def check_participants(history: History) -> Violations:
 
 def check_tallies(history: History) -> Violations:
     """Count the participants' votes again: on all probes, or on the rows that were read."""
-    workload, reads = history.workload, history.select_replies("tally")
-    first_averaged_probe = workload.probe_count - workload.averaged_probe_count
-    rule = workload.averaged_probe_count, workload.minimum_label_votes
+    reads = history.select_replies("tally")
     for number, record in history.records.items():
+        workload = history.get_workload(number)
+        first_averaged_probe = workload.probe_count - workload.averaged_probe_count
+        rule = workload.averaged_probe_count, workload.minimum_label_votes
         variants, tally = history.counted_variants[number], None
         if is_fully_checked(workload):
             tally = count_votes(generate_variants(workload, number, variants), workload.class_count)
