@@ -54,7 +54,7 @@ TYPES_BY_ROLES = [
         "HeartbeatReply AttendanceReply VersionsReply CloseRequest RouteRefused"
         " PreVoteRequest PreVoteReply LeaderNotice LeaderTransfer"
         " InputLost RelayRequest RelayChunk RelayReply"
-        " RemovalReply FragmentsReply TaskRequest IncrementRequest"
+        " RemovalReply FragmentsReply FragmentBatchReply TaskRequest IncrementRequest"
         " StoreBlob BlobReceipt BlobRequest BlobReply RunningPhones IdlePhones"
         " ConfirmationRequest ConfirmationReply VoteIdsReply TaskFilePart TaskFileOffer",
     ),
@@ -71,7 +71,7 @@ TYPES_BY_ROLES = [
         " LateVoteNotice OffloadedVote"
         " CellRequest CellClosed CellReply"
         " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal CountIncrement"
-        " FragmentsRequest RestoreRequest TaskResult",
+        " FragmentsRequest FragmentBatchRequest RestoreRequest TaskResult",
     ),
 ]
 EXPECTED_ROLES = {name: roles for roles, names in TYPES_BY_ROLES for name in names.split()}
@@ -116,7 +116,7 @@ def build_message(message_type, epoch):
     fragment = Fragment(voter, bytes(8), 0, b"")
     values = {"height": epoch.height, "subject_height": epoch.height, "cell_index": 0, "node": 0}
     values |= {"round_number": epoch.round_number}
-    values |= {"voter": voter, "fragments": [fragment]}
+    values |= {"voter": voter, "fragments": [fragment], "votes": [fragment[:2]]}
     values |= {"decision_hash": epoch.previous_hash}
     values |= {"reachable": NO_PEERS, "state": ConfirmationState(PeerSet.from_indices([voter]))}
     values |= {"edge": build_edge(epoch, 0), "cells": PeerSet.from_indices([0])}

@@ -194,6 +194,9 @@ class Sender:
     def is_custodian(self, message: tallying.FragmentsRequest | tallying.RestoreRequest) -> bool:
         return self._is_custodian_of(message.voter)
 
+    def is_batch_custodian(self, message: tallying.FragmentBatchRequest) -> bool:
+        return all(self._is_custodian_of(voter) for voter, _ in message.votes)
+
     def is_fragment_source(self, message: tallying.FragmentsReply) -> bool:
         if not message.is_restored:
             is_own_vote = self.index == message.voter and not message.fragments
@@ -339,6 +342,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     tallying.VoteIdsReply: Sender.is_server,
     tallying.FragmentsRequest: Sender.is_custodian,
     tallying.FragmentsReply: Sender.is_fragment_source,
+    tallying.FragmentBatchRequest: Sender.is_batch_custodian,
+    tallying.FragmentBatchReply: Sender.is_server,
     tallying.RestoreRequest: Sender.is_custodian,
     tallying.TaskRequest: Sender.is_consumer_or_reader,
     tallying.TaskResult: Sender.is_executor,

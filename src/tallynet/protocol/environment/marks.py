@@ -56,6 +56,7 @@ class Mark(enum.Enum):
     RECEIPTS_MISMATCHED = enum.auto()
     TASK_SUBSTITUTED = enum.auto()
     VOTE_REBUILT = enum.auto()
+    VOTE_BATCH_REBUILT = enum.auto()
     RESTORE_REFUSED = enum.auto()
     TASK_REFUSED = enum.auto()
     VOTE_LOST = enum.auto()

@@ -1,6 +1,8 @@
 """The inputs and outputs of tally tasks."""
 
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta
 
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import PeerIndex, PeerSet
@@ -12,6 +14,8 @@ from tallynet.protocol.records.permission import TallyPermission
 
 # Selects the tasks of one batch of `subject_height`; see chain/tally_plan.py.
 BatchChecksum = Natural | None
+# A job rebuilds so many votes in about 50 ms, for which its worker's phones wait.
+MAX_BATCH_VOTE_COUNT = 64
 
 
 class ConnectionRequest(NamedTuple):
@@ -113,3 +117,16 @@ class FragmentsReply(TallyMessage, tag=47):
     is_restored: bool = False
     has_vote: bool = False  # the round is final, and the sender is the voter and stores that vote
     slices: list[bytes] | None = None  # of that vote, from an outbound-only peer without fragments
+
+
+class FragmentBatchRequest(TallyMessage, tag=165):
+    """Asks for the receiver's fragments of several votes; see batch_rebuilder.py."""
+
+    votes: Annotated[
+        list[tuple[PeerIndex, VoteId]], Meta(min_length=1, max_length=MAX_BATCH_VOTE_COUNT)
+    ]
+
+
+class FragmentBatchReply(TallyMessage, tag=166):
+    first_vote: tuple[PeerIndex, VoteId]  # of the request
+    fragments: list[Fragment]

@@ -68,6 +68,7 @@ class SliceStandby:
         self._runner = state.runner
         self._counts = state.counts
         self._reconstruction = state.reconstruction
+        self._batch_rebuilder = state.batch_rebuilder
         self._admissions: Admissions = {}
         self._is_closed = False  # whether the log, which may not be committed, has a closing entry
         self._examined_count = 0  # of `_admissions`
@@ -138,11 +139,16 @@ class SliceStandby:
                 self._assignments.setdefault(slice_index, _Assignment(self._index))
         return indices
 
-    def _handle_fragments(self) -> None:
-        """Continue a stream once it has all slices."""
+    def _handle_fragments(self, votes: list[VoteKey]) -> None:
+        """Remove the gaps that `votes` fill. Continue a stream once it has all slices."""
         for slice_index, assignment in (self._assignments or {}).items():
-            votes = assignment.gap_times if assignment.stream else {}
-            if votes and all(self._store.has_fragment(*vote, slice_index) for vote in votes):
+            if not (gaps := assignment.gap_times):
+                continue
+            if assignment.stream is None:
+                for vote in votes:
+                    if vote in gaps and self._store.has_fragment(*vote, slice_index):
+                        del gaps[vote]
+            elif all(self._store.has_fragment(*vote, slice_index) for vote in gaps):
                 self._clock.schedule_check(self._clock.now)
 
     def _is_standby(self, item: tuple[int, _Assignment]) -> bool:
@@ -195,8 +201,11 @@ class SliceStandby:
         added = [*newest][::-1] if self._assignments and not self.is_streaming else []
         for slice_index, assignment in (self._assignments or {}).items():
             if not self.is_streaming:
-                votes = [*(assignment.gap_times if first_index else ()), *added]
-                assignment.gap_times = self._update_gap_times(slice_index, assignment, votes)
+                gap_times = self._update_gap_times(slice_index, assignment, added)
+                if first_index:
+                    assignment.gap_times |= gap_times
+                else:
+                    assignment.gap_times = gap_times
             self._clock.schedule_check(self._clock.now)
 
     def _update_gap_times(
@@ -213,7 +222,6 @@ class SliceStandby:
         if self._cell.slice_count == 1:
             stored, gaps = self._store.fragments, assignment.gap_times.items()
             assignment.gap_times = {vote: time for vote, time in gaps if not stored.get(vote)}
-        assignment.gap_times = self._update_gap_times(slice_index, assignment, assignment.gap_times)
         if assignment.executor == self._index:
             self._pull_slices(slice_index, assignment, self._detector.hedge_timeout_seconds)
         elif self._closed_time == math.inf and not is_streamable(self._store, self._cell):
@@ -223,11 +231,14 @@ class SliceStandby:
         """A vote is admitted before its last fragments arrive, so those get `delay` seconds."""
         has_phones = self._store.epoch.registry.has_intermittent_peers
         max_count = MAX_PULLED_PHONE_COUNT if has_phones and assignment.stream is None else None
-        for vote, time in itertools.islice(assignment.gap_times.items(), max_count):
-            if self._clock.check_deadline(time + delay):
-                self._outbox.count_mark(Mark.SLICE_PULLED)
-                self._clock.schedule_tick()
-                self._reconstruction.request_fragment(*vote, slice_index, self._absent)
+        gaps, check_deadline = assignment.gap_times.items(), self._clock.check_deadline
+        votes: Iterable[VoteKey] = (vote for vote, time in gaps if check_deadline(time + delay))
+        if gaps and assignment.stream is None:
+            votes = self._batch_rebuilder.request_slices(self._cell, slice_index, votes)
+        for vote in itertools.islice(votes, max_count):
+            self._outbox.count_mark(Mark.SLICE_PULLED)
+            self._clock.schedule_tick()
+            self._reconstruction.request_fragment(*vote, slice_index, self._absent)
 
     def _should_replace_executor(self, assignment: _Assignment) -> bool:
         if 100 * len(assignment.gap_times) > MAX_GAP_PERCENT * len(self._admissions):

@@ -78,7 +78,7 @@ class CountTasks:
         if self._batch is None and self._store.fetch_closed_set(cell) is None:
             self._requester.refuse_if_inconclusive(job, self._store.get_silent_sources(cell))
             return
-        for voter, vote_id in self._window.select_votes(counter.missing_votes, job.task.part):
+        for voter, vote_id in self._window.select_votes(cell, job.task.part, counter.missing_votes):
             silent_sources = self._reconstruction.request_fragment(
                 voter, vote_id, job.task.part, job.unreachable
             )

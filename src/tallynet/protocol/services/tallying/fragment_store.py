@@ -3,7 +3,7 @@
 A large row has an index row beside it, so that a restart need not read the fragments.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from random import Random
 
 from msgspec import Struct
@@ -17,6 +17,8 @@ from tallynet.protocol.records.serialization import decode_value, encode_value
 from tallynet.tally.steps import Steps, run_steps
 
 MAX_CACHED_BYTES = 2**23  # of the rows that were used last; the last one is kept at any size
+# A row ends with the fragment that reaches this size. Reading one fragment decodes its whole row.
+MAX_ROW_BYTES = 2**16
 READ_NANOSECONDS_PER_BYTE = 2
 INDEX_NANOSECONDS_PER_FRAGMENT = 2_000
 
@@ -115,13 +117,12 @@ class FragmentStore:
             self._write_row(name, {k: data for k, data in self._load_row(name).items() if k != key})
 
     def save_fragments(self) -> None:
-        """Write the new fragments as one row."""
-        if not self._unsaved:
-            return
-        name, row, self._unsaved = self._random.randbytes(8), self._unsaved, {}
-        for (voter, vote_id, fragment_index), data in row.items():
-            self._locations[voter, vote_id][fragment_index] = Location(name, len(data))
-        self._write_row(name, row)
+        unsaved, self._unsaved = self._unsaved, {}
+        for row in _split_rows(unsaved):
+            name = self._random.randbytes(8)
+            for (voter, vote_id, fragment_index), data in row.items():
+                self._locations[voter, vote_id][fragment_index] = Location(name, len(data))
+            self._write_row(name, row)
 
     def _add_location(self, vote: VoteKey, fragment_index: int, location: Location) -> None:
         if (locations := self._locations.get(vote)) is None:
@@ -153,6 +154,17 @@ class FragmentStore:
         while self._cached_rows and self._cached_bytes > MAX_CACHED_BYTES:
             self._cached_bytes -= _count_bytes(self._cached_rows.pop(next(iter(self._cached_rows))))
         self._cached_rows[name] = row
+
+
+def _split_rows(fragments: _Row) -> Iterator[_Row]:
+    row, byte_count = _Row(), 0
+    for key, data in fragments.items():
+        row[key] = data
+        if (byte_count := byte_count + len(data)) >= MAX_ROW_BYTES:
+            yield row
+            row, byte_count = _Row(), 0
+    if row:
+        yield row
 
 
 def _list_entries(row: _Row) -> FragmentIndexRow:

@@ -32,15 +32,15 @@ class HeightCounts:
         self._is_current = is_current
         self._counters: dict[tuple[int, int, int | None], SliceCounter] = {}
         self.tallies: dict[Task, Output] = {}  # the finished ones among those of the `Final`
-        self._on_fragments: Callable[[], None] = lambda: None
+        self._on_fragments: Callable[[list[VoteKey]], None] = lambda _: None
         fragments.set_listener(self._add_votes)
 
     @property
     def is_empty(self) -> bool:
         return not (self._counters or self.tallies)
 
-    def set_listener(self, on_fragments: Callable[[], None]) -> None:
-        """Call `on_fragments` after each addition of dispersed or restored ones."""
+    def set_listener(self, on_fragments: Callable[[list[VoteKey]], None]) -> None:
+        """Call `on_fragments` with the votes of each addition of dispersed or restored ones."""
         self._on_fragments = on_fragments
 
     def get_counter(
@@ -71,7 +71,7 @@ class HeightCounts:
 
     def end_height(self, graph: TaskGraph, checksums: Sequence[int] | None) -> None:
         """`checksums` are those of the `Final`, by cell. Without one, no task has a consumer."""
-        self._is_current, self._on_fragments = False, lambda: None
+        self._is_current, self._on_fragments = False, lambda _: None
         self._remove_listeners()
         self.tallies = {
             task: output
@@ -84,7 +84,7 @@ class HeightCounts:
     def close(self) -> None:
         """Also break the reference cycles, which frees the memory at once."""
         self._fragments.set_listener(lambda _: None)
-        self._on_fragments = lambda: None
+        self._on_fragments = lambda _: None
         for counter in self._counters.values():
             counter.cancel_counting()
         self._counters, self.tallies = {}, {}
@@ -92,7 +92,7 @@ class HeightCounts:
     def _add_votes(self, votes: list[VoteKey]) -> None:
         for counter in list(self._counters.values()):
             counter.add_votes(votes)
-        self._on_fragments()
+        self._on_fragments(votes)
 
     def _remove_listeners(self) -> None:
         for counter in self._counters.values():

@@ -18,6 +18,8 @@ from tallynet.protocol.messages.tallying import (
     ClosedSetRequest,
     ConnectionRequest,
     CountIncrement,
+    FragmentBatchReply,
+    FragmentBatchRequest,
     FragmentsReply,
     FragmentsRequest,
     IncrementRequest,
@@ -33,6 +35,7 @@ from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.decision import Abort, Decision, Final
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.services.tallying.batch_rebuilder import BatchRebuilder
 from tallynet.protocol.services.tallying.fragment_store import FragmentStore
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
 from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
@@ -55,6 +58,7 @@ class HeightState:
     epoch: Epoch
     codec: VectorCodec
     reconstruction: FragmentReconstruction
+    batch_rebuilder: BatchRebuilder
     counts: HeightCounts
     runners: dict[int | None, TaskRunner] = field(default_factory=dict)  # by batch checksum
 
@@ -149,7 +153,10 @@ class HeightStates:
                     codec,
                     is_current=height == self._history.height,
                 )
-            state = HeightState(store.epoch, codec, reconstruction, self._counts[height])
+            rebuilder = BatchRebuilder(
+                self._environment, self._detector, self._disk, store, codec, self._blobs
+            )
+            state = HeightState(store.epoch, codec, reconstruction, rebuilder, self._counts[height])
             self._height_states[height] = state
             store.set_listener(state.handle_closed_set)
             if height == self._history.get_last_height(store.epoch.round_number):
@@ -207,6 +214,7 @@ class HeightStates:
         if (counts := self._counts.pop(height, None)) is not None:
             counts.close()
         if (state := self._height_states.pop(height, None)) is not None:
+            state.batch_rebuilder.close()
             for runner in state.runners.values():
                 runner.close()
 
@@ -248,6 +256,11 @@ class HeightStates:
                 self._environment.outbox.send_message(sender, reply)
             case FragmentsRequest():
                 self.get_store(height).handle_fragments_request(sender, message)
+            case FragmentBatchRequest():
+                self.get_store(height).handle_batch_request(sender, message)
+            case FragmentBatchReply():
+                if (state := self._height_states.get(height)) is not None:
+                    state.batch_rebuilder.handle_reply(sender, message)
             case TaskRequest() | TaskResult() | TaskRefusal():
                 if (runner := self._get_runner(height, message.batch_checksum)) is not None:
                     _dispatch_to_runner(runner, sender, message)
@@ -273,6 +286,7 @@ class HeightStates:
                 for runner in list(height_state.runners.values()):
                     runner.check_timeouts()
                 height_state.reconstruction.check_timeouts()
+                height_state.batch_rebuilder.check_timeouts()
 
     def _find_fold_plan(self, height: int) -> TallyPlan | None:
         plan = find_tally_plan(self._history, self.get_store(height).epoch, None)
@@ -310,6 +324,7 @@ class HeightStates:
                 self._stores[height],
                 state.counts,
                 state.reconstruction,
+                state.batch_rebuilder,
                 state.codec,
                 self._ledger_sums.demand_tally,
                 self._blobs,

@@ -27,6 +27,7 @@ from tallynet.protocol.records.cell_log import (
 )
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.tallying.batch_rebuilder import BatchRebuilder
 from tallynet.protocol.services.tallying.count_stream import MAX_WATCHED_CONSUMER_COUNT, CountStream
 from tallynet.protocol.services.tallying.count_streams import CountStreams
 from tallynet.protocol.services.tallying.count_tasks import CountTasks
@@ -66,6 +67,7 @@ class TaskRunner:
         store: VoteStore,
         counts: HeightCounts,
         reconstruction: FragmentReconstruction,
+        batch_rebuilder: BatchRebuilder,
         codec: VectorCodec,
         demand_ledger_tally: LedgerSource,
         blobs: BlobStore,
@@ -88,6 +90,7 @@ class TaskRunner:
         self._environment = environment
         self._random = random
         self._reconstruction = reconstruction
+        self._batch_rebuilder = batch_rebuilder
         self._is_current = plan.is_current
         self._start_jobs(is_speculative=plan.is_current)
         cell = self._epoch.layout.get_cell(self._index)
@@ -288,7 +291,7 @@ class TaskRunner:
             self._counts,
             self._reconstruction,
             self._requester,
-            RebuildWindow(environment, store, self._blobs),
+            RebuildWindow(environment, store, self._blobs, self._batch_rebuilder),
             self._finish_job,
         )
         self.streams = CountStreams(

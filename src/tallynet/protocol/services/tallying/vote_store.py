@@ -20,6 +20,8 @@ from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import (
     ClosedSetReply,
     ClosedSetRequest,
+    FragmentBatchReply,
+    FragmentBatchRequest,
     FragmentsReply,
     FragmentsRequest,
 )
@@ -39,6 +41,7 @@ from tallynet.protocol.services.tallying.voter_connections import VoterConnectio
 
 # Above this size, a `FragmentsReply` has only the fragments that a rebuild needs, to fit a frame.
 MAX_REDUNDANT_REPLY_BYTES = 2**23
+UNCOMPRESSED_BYTES_PER_PROBE = 2
 
 
 class VoteStore:
@@ -149,6 +152,11 @@ class VoteStore:
             item.byte_count for item in (self.fragments.get(vote, {}) if vote else {}).values()
         )
         return next(sizes, self.fragment_store.mean_fragment_bytes)
+
+    def estimate_slice_bytes(self) -> int:
+        """Unlike `estimate_fragment_bytes`, it assumes the worst if no fragment is here."""
+        vote_bytes = UNCOMPRESSED_BYTES_PER_PROBE * self.epoch.settings.probe_count
+        return self.estimate_fragment_bytes() or max(1, vote_bytes // self.epoch.layout.slice_count)
 
     def add_fragments(self, fragments: list[Fragment]) -> None:
         """Keep `fragments` in memory until `save_fragments`. A stored one is never replaced."""
@@ -338,6 +346,19 @@ class VoteStore:
         slices = saved.slices if saved is not None and is_source else None
         reply = FragmentsReply(*heights, voter, fragments, has_vote=has_vote, slices=slices)
         self._outbox.send_message(sender, reply)
+
+    def handle_batch_request(self, sender: int, request: FragmentBatchRequest) -> None:
+        """The reply omits the votes that would not fit a frame."""
+        fragments, byte_count = [], 0
+        for vote in request.votes:
+            stored = self.fragment_store.read_fragments(vote)
+            if (
+                byte_count := byte_count + sum(map(len, stored.values()))
+            ) > MAX_REDUNDANT_REPLY_BYTES:
+                break
+            fragments += [Fragment(*vote, *item) for item in stored.items()]
+        heights = (self._history.height, self.epoch.height)
+        self._outbox.send_message(sender, FragmentBatchReply(*heights, request.votes[0], fragments))
 
     def check_timeouts(self) -> None:
         self._fetches.check_timeouts()

@@ -1,0 +1,93 @@
+"""Servers that have lost a third of their number rebuild its slices a batch of votes at a time.
+
+The simulator compares each tally with its own.
+"""
+
+import itertools
+from random import Random
+
+import pytest
+
+from tallynet.protocol.environment.disk import Disk, EmptyStorage
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.messages.tallying import (
+    FragmentBatchReply,
+    FragmentBatchRequest,
+    FragmentsRequest,
+    RestoreRequest,
+)
+from tallynet.protocol.services.tallying import batch_rebuilder, fragment_store
+from tests.gateway.simulated import Fleet
+from tests.simulation.support import count_sent_messages, read_tally, request_checkpoint
+
+PHONE_COUNT, QUORUM, EARLY_VOTE_COUNT = 1_000, 606, 400
+
+
+def lose_zone(is_listed):
+    """Stop the holder of a slice, its standby, and a third server, in the middle of a round."""
+    fleet = Fleet(9, PHONE_COUNT)
+    fleet.submit_votes(fleet.phones[:EARLY_VOTE_COUNT], 1)
+    cell = fleet.simulation.chain.epoch.layout.cells[0]
+    zone = list(itertools.islice(cell.iterate_fragment_holders(0), 3))
+    if is_listed:
+        request_checkpoint(fleet.simulation)
+    fleet.simulation.stop_peers(zone)
+    return fleet, [server for server in fleet.servers if server not in zone]
+
+
+def finish_round(fleet, servers):
+    fleet.submit_votes(fleet.phones[EARLY_VOTE_COUNT:QUORUM], 1, servers)
+    assert len(fleet.wait_for_decision(1).counted) == QUORUM
+    fleet.confirm_result(fleet.phones[:QUORUM], 1, servers)
+    read_tally(fleet.simulation, servers[0], 1)
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_lost_slices_cost_less_than_one_request_for_each_vote(is_listed):
+    fleet, servers = lose_zone(is_listed)
+    counts = count_sent_messages(fleet.simulation)
+
+    finish_round(fleet, servers)
+
+    request_count = counts[RestoreRequest] + counts[FragmentsRequest] + counts[FragmentBatchRequest]
+    assert request_count < EARLY_VOTE_COUNT
+    assert fleet.simulation.count_marks()[Mark.VOTE_BATCH_REBUILT]
+
+
+@pytest.mark.parametrize("fault", ["lost replies", "lost jobs", "corrupt fragments"])
+def test_votes_of_a_failed_batch_are_rebuilt_singly(monkeypatch, fault):
+    rebuild_fragments = batch_rebuilder.rebuild_job_fragments
+
+    def run_faulty_job(codec, cell, index, fragments):
+        if fault == "lost jobs":
+            return None
+        for stored in list(fragments.values())[::2]:
+            stored |= {key: data[::-1] + b"\x01" for key, data in stored.items()}
+        return rebuild_fragments(codec, cell, index, fragments)
+
+    fleet, servers = lose_zone(is_listed=False)
+    if fault == "lost replies":
+        fleet.simulation.network.lost_types.add(FragmentBatchReply)
+    else:
+        monkeypatch.setattr(batch_rebuilder, "rebuild_job_fragments", run_faulty_job)
+    counts = count_sent_messages(fleet.simulation)
+
+    finish_round(fleet, servers)
+
+    assert counts[FragmentBatchRequest] and counts[RestoreRequest] >= EARLY_VOTE_COUNT // 4
+
+
+def test_read_of_one_fragment_decodes_a_bounded_row(monkeypatch):
+    disk, sizes = Disk(EmptyStorage()), []
+    fragments = [Fragment(voter, bytes(20), 0, voter.to_bytes(3_000)) for voter in range(1_000)]
+    writer = fragment_store.FragmentStore(disk, Random(0), 1)
+    writer.add_fragments(fragments)
+    writer.save_fragments()
+    reader, read_row = fragment_store.FragmentStore(disk, Random(1), 1), disk.read_row
+    monkeypatch.setattr(disk, "read_row", lambda key: sizes.append(len(row := read_row(key))) or row)
+
+    for voter, vote_id, index, data in fragments:
+        assert reader.read_fragment((voter, vote_id), index) == data
+
+    assert max(sizes) < 100_000
