@@ -26,6 +26,7 @@ from benchmarks.voter_fleet.network import Network
 from benchmarks.voter_fleet.schedule import SCHEDULE_DIRECTORY, Plan, load_schedule
 from benchmarks.voter_fleet.server import Supervisor, get_server_path
 from benchmarks.voter_fleet.summary import format_timeline, summarize_run
+from benchmarks.voter_fleet.usage import format_usage
 from benchmarks.voter_fleet.votes import FleetVotes
 
 NAMESPACE_VARIABLE = "VOTER_FLEET_NAMESPACE"
@@ -76,6 +77,8 @@ def drive_phones(
 
 def print_summary(run: Run, output: Path) -> bool:
     (output / "timeline.tsv").write_text(format_timeline(run))
+    usage = format_usage((item.index, item.stage_times, item.usage) for item in run.servers)
+    (output / "usage.tsv").write_text(usage)
     details, summary = summarize_run(run)
     for item in (*details, summary):
         print(json.dumps(item), flush=True)

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from benchmarks.voter_fleet.schedule import Plan
+from benchmarks.voter_fleet.usage import Usage
 from tallynet.voter_protocol.statements import FinalResult, Result
 
 OUTCOMES = ("voted", "confirmed", "not_voted", "enrolling", "interrupted", "timed_out", "refused")
@@ -106,6 +107,8 @@ class ServerRecord(Struct, kw_only=True):
     ready_seconds: float | None = None  # from the first start
     import_seconds: float = 0.0
     samples: list[tuple[float, float, int]] = []  # Unix time, CPU seconds, peak memory bytes
+    usage: list[Usage] = []
+    stage_times: dict[int, float] = {}  # the Unix time at which the server entered each stage
     peak_memory_bytes: int = 0  # until the last round is final
     peak_read_memory_bytes: int = 0  # including the checker's reads of all tallies
     peak_disk_bytes: int = 0

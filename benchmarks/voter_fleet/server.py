@@ -32,6 +32,7 @@ from benchmarks.voter_fleet.schedule import (
     StageClock,
     compute_stage,
 )
+from benchmarks.voter_fleet.usage import measure_usage
 from benchmarks.voter_fleet.votes import RowHasher
 from tallynet.runtime.directory import load_peer_config
 
@@ -70,6 +71,7 @@ class Supervisor:
         self._clock, self._status = StageClock(), {}
         self._process: subprocess.Popen | None = None
         self._cpu_seconds: dict[int, float] = {}  # by pid, also of ended processes
+        self._event_loop_seconds: dict[int, float] = {}  # the same for their main threads
         self._stopped = threading.Event()
 
     def run_server(self) -> None:
@@ -91,6 +93,7 @@ class Supervisor:
                 pass
             time.sleep(2 * SAMPLE_SECONDS)
             self._record.peak_memory_bytes = self._record.peak_read_memory_bytes
+            self._record.stage_times = dict(self._clock.start_times)
             self._read_rounds()
             write_record(self._output / f"server-{self._index}.record", self._record)
             print(f"server {self._index} has written its record", flush=True)
@@ -183,6 +186,8 @@ class Supervisor:
                     root = psutil.Process(process.pid)
                     processes = [root, *root.children(recursive=True)]
                     self._cpu_seconds |= {p.pid: sum(p.cpu_times()[:2]) for p in processes}
+                    threads = (t for t in root.threads() if t.id == root.pid)
+                    self._event_loop_seconds |= {t.id: t.user_time + t.system_time for t in threads}
                     sizes.append(_read_peak_rss(root.pid))
                     if is_slow_sample:
                         children_pss = sum(p.memory_full_info().pss for p in processes[1:])
@@ -190,6 +195,7 @@ class Supervisor:
                         record.peak_disk_bytes = max(record.peak_disk_bytes, self._measure_disk())
             record.peak_read_memory_bytes = max(record.peak_read_memory_bytes, *sizes)
             record.samples.append((time.time(), sum(self._cpu_seconds.values()), max(sizes)))
+            record.usage.append(measure_usage(sum(self._event_loop_seconds.values())))
 
     def _measure_disk(self) -> int:
         output = subprocess.run(["du", "-sB1", self._path], capture_output=True, check=False).stdout

@@ -85,7 +85,9 @@ def test_read_of_one_fragment_decodes_a_bounded_row(monkeypatch):
     writer.add_fragments(fragments)
     writer.save_fragments()
     reader, read_row = fragment_store.FragmentStore(disk, Random(1), 1), disk.read_row
-    monkeypatch.setattr(disk, "read_row", lambda key: sizes.append(len(row := read_row(key))) or row)
+    monkeypatch.setattr(
+        disk, "read_row", lambda key: sizes.append(len(row := read_row(key))) or row
+    )
 
     for voter, vote_id, index, data in fragments:
         assert reader.read_fragment((voter, vote_id), index) == data
