@@ -112,13 +112,14 @@ def test_blocked_peer_takes_no_worker_for_hung(run_with_pool, monkeypatch):
 
 
 def test_optional_job_is_declined_while_the_workers_are_busy(run_with_pool, monkeypatch):
-    monkeypatch.setattr(worker_pool, "MAX_FREE_JOB_COUNT", 1)
+    monkeypatch.setattr(worker_pool, "MAX_OPTIONAL_JOB_COUNT", 1)
     monkeypatch.setattr(worker_pool, "MIN_PARALLEL_WORKER_COUNT", 1)
 
     async def run_test(run_job):
         await run_job(os.getpid)
         large = bytes(5_000_000)  # many reads and writes of the channel
         job, future = Job(bytes, (), (large,), is_optional=True), asyncio.Future()
+        assert run_job.pool.start_job(Job(os.getpid, (), ()), lambda _: None)  # it does not count
         assert run_job.pool.start_job(job, future.set_result)
         assert not run_job.pool.start_job(job, future.set_result)
         assert await future == large

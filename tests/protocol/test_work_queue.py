@@ -1,3 +1,5 @@
+import pytest
+
 from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.services.tallying.work_queue import (
     EVENT_BUDGET_SECONDS,
@@ -9,10 +11,10 @@ BUDGET_NANOSECONDS = round(EVENT_BUDGET_SECONDS * 1e9)
 
 
 class Harness:
-    def __init__(self):
+    def __init__(self, has_phones=False):
         self.clock = PeerClock(0.0, 0.5)
         self.clock.begin_check()
-        self.queue = WorkQueue(self.clock)
+        self.queue = WorkQueue(self.clock, uses_jobs=lambda: has_phones)
         self.log = []
 
     def submit_work(self, name, step_count, is_urgent, cost=BUDGET_NANOSECONDS):
@@ -71,3 +73,16 @@ def test_events_between_two_checks_share_a_spent_budget():
         harness.submit_work(name, 1, is_urgent=True)
     assert harness.log == ["a"]
     assert sorted("".join(harness.run_check() for _ in range(3))) == ["b", "c"]
+
+
+@pytest.mark.parametrize(
+    ("has_phones", "interval_seconds", "expected_steps"),
+    [(True, 0.02, "a"), (True, 0.2, "aaazzzz"), (True, 5, "aaazzzzzzz"), (False, 0.2, "a")],
+)
+def test_budget_grows_with_the_time_between_the_checks_of_a_busy_gateway(
+    has_phones, interval_seconds, expected_steps
+):
+    harness = Harness(has_phones)
+    harness.submit_work("z", 100, is_urgent=False, cost=BUDGET_NANOSECONDS + 1)
+    harness.submit_work("a", 3, is_urgent=True, cost=BUDGET_NANOSECONDS + 1)
+    assert harness.run_check(interval_seconds) == expected_steps

@@ -35,7 +35,8 @@ MAX_UTILIZATION = 0.5  # of one core by the mean worker; above it, another one i
 SILENCE_TIMEOUT_SECONDS = 1.0  # then a worker gets nothing new while another one answers
 # Checks are counted instead of seconds, since a blocked or paused peer reads no reply.
 MAX_SILENT_CHECK_COUNT = 40
-MAX_FREE_JOB_COUNT = 4  # a worker that has so many gets no optional job
+# Of one worker. Other jobs do not count: a busy peer has many whose results it has yet to read.
+MAX_OPTIONAL_JOB_COUNT = 8
 MIN_PARALLEL_WORKER_COUNT = 3  # fewer would finish optional jobs no sooner than the peer does
 MAX_SHARED_OBJECT_COUNT = 8  # that a worker keeps for later jobs; see `Job.shared`
 # By default, glibc returns a job's arrays to the kernel, and the next job takes their page faults.
@@ -89,15 +90,12 @@ class _WorkerHandle:
         self._connection_ids: set[int] = set()
         self._job_ids = itertools.count()
         self._callbacks: dict[int, Callable[[Any], None]] = {}  # by job id
+        self.optional_job_ids: set[int] = set()
         self._shared_objects: OrderedDict[int, object] = OrderedDict()  # by `id`, oldest first
         self.is_ready = False
         self.wait_start_time = time.monotonic()  # of the oldest message without any reply since
         self.silent_check_count = 0
         self.cpu_seconds = 0.0
-
-    @property
-    def job_count(self) -> int:
-        return len(self._callbacks)
 
     def pass_connection(self, connection: socket.socket, order: ConnectionOrder) -> bool:
         """Return False if the worker has died, or is hundreds of connections behind."""
@@ -119,6 +117,8 @@ class _WorkerHandle:
         surplus_count = len(objects) - MAX_SHARED_OBJECT_COUNT
         dropped = [objects.popitem(last=False)[0] for _ in range(surplus_count)]
         self._callbacks[job_id := next(self._job_ids)] = callback
+        if job.is_optional:
+            self.optional_job_ids.add(job_id)
         request = JobRequest(job_id, job.function, shared_ids, job.arguments, added, dropped)
         self._channel.send_message(request)
         self.wait_start_time = min(self.wait_start_time, time.monotonic())
@@ -140,6 +140,7 @@ class _WorkerHandle:
         if isinstance(message, PhoneRequest):
             self._listener.handle_request(self._channel, message)
         elif isinstance(message, JobResult):
+            self.optional_job_ids.discard(message.job_id)
             self._callbacks.pop(message.job_id)(message.value)
         else:
             self.cpu_seconds = message.cpu_seconds
@@ -196,13 +197,11 @@ class WorkerPool:
         return True
 
     def _select_free_worker(self) -> _WorkerHandle | None:
-        workers = [
-            worker
-            for worker in self._list_responsive_workers()
-            if worker.job_count < MAX_FREE_JOB_COUNT
-        ]
-        has_spare_cores = self.worker_count >= MIN_PARALLEL_WORKER_COUNT
-        return min(workers, key=lambda w: w.job_count) if workers and has_spare_cores else None
+        workers = self._list_responsive_workers()
+        if not workers or self.worker_count < MIN_PARALLEL_WORKER_COUNT:
+            return None
+        worker = min(workers, key=lambda item: len(item.optional_job_ids))
+        return worker if len(worker.optional_job_ids) < MAX_OPTIONAL_JOB_COUNT else None
 
     def _list_responsive_workers(self) -> list[_WorkerHandle]:
         start_time = time.monotonic() - SILENCE_TIMEOUT_SECONDS

@@ -18,6 +18,9 @@ from tallynet.tally.steps import Call, Calls, Steps
 # No further step starts after this much estimated CPU time, until the next check. One iteration of
 # the event loop can have many events, but has only one check.
 EVENT_BUDGET_SECONDS = 0.01
+# Phones can keep an event loop so busy that checks are rare, and counting would fall behind their
+# votes. So there, waiting work gets this fraction of the time since the last check, up to a limit.
+BUSY_BUDGET_FRACTION, MAX_BUSY_BUDGET_SECONDS = 1 / 3, 0.1
 RESUME_DELAY_SECONDS = 0.001
 REMOTE_CALL_SECONDS = 0.001  # for copying its arguments and its result
 
@@ -59,6 +62,8 @@ class WorkQueue:
         self._groups: dict[WorkGroup, bool] = {}  # whether each must wait for the next check
         self._is_running = False
         self._spent_seconds = 0.0  # since the last check
+        self._budget_seconds = EVENT_BUDGET_SECONDS
+        self._check_time = clock.now
         self._background_time = -math.inf  # the earliest for a group that is not urgent
 
     def add_group(self, group: WorkGroup) -> None:
@@ -67,8 +72,12 @@ class WorkQueue:
             self._run_steps()
 
     def check_timeouts(self) -> None:
-        self._spent_seconds = 0.0
+        elapsed_seconds, self._check_time = self._clock.now - self._check_time, self._clock.now
+        self._spent_seconds, self._budget_seconds = 0.0, EVENT_BUDGET_SECONDS
         if self._groups:
+            if self._uses_jobs():
+                seconds = min(BUSY_BUDGET_FRACTION * elapsed_seconds, MAX_BUSY_BUDGET_SECONDS)
+                self._budget_seconds = max(seconds, EVENT_BUDGET_SECONDS)
             is_paused = self._clock.now < self._background_time
             self._groups = {group: is_paused and not group.is_urgent() for group in self._groups}
             self._run_steps()
@@ -76,7 +85,7 @@ class WorkQueue:
     def _run_steps(self) -> None:
         self._is_running = True
         try:
-            while self._spent_seconds < EVENT_BUDGET_SECONDS and (group := self._select_group()):
+            while self._spent_seconds < self._budget_seconds and (group := self._select_group()):
                 self._run_step(group)
         finally:
             self._is_running = False
