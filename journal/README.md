@@ -145,6 +145,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Checks that had been weakened](decisions/weakened-checks.md)
 - [Where the time goes](decisions/where-the-time-goes.md)
 - [The highest upload of a round](decisions/worst-upload.md)
+- [The cut of a zone, and the first decision](decisions/zone-cut.md)
 
 ## Bugs
 

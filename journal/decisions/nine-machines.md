@@ -62,3 +62,8 @@ It was not profiled. Round 1 has votes of 37 KB instead of 13, and 15 s of the 5
 The main process. In run 1 it was at 80 to 110% with over half of each machine idle. On a counting server it spent about 15% of its samples on merging pages, 9% on signing receipts, and 9% on
 verifying the phones' requests. The first two now run in workers, yet run 2 saturated at about the same rate of votes. So the wrong guess was that a few large items bound it; most of its time
 is spread over messages. Several logs were not built. They would divide the leader's share, which was a quarter of one process, but every server would still handle every vote.
+
+## Run 3: the question
+
+With [batched rebuilds and a budget that follows the load](zone-cut.md), do visits stay within 30 s during the cut, and does round 1 decide within 10 s? Do the servers keep their throughput at three times the peak, and recover by themselves?
+Nine local servers could not answer that: on shared cores the phones' processes saturate before the servers' event loops do. The cluster is the same as before.

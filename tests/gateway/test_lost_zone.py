@@ -4,6 +4,7 @@ The simulator compares each tally with its own.
 """
 
 import itertools
+from collections import defaultdict
 from random import Random
 
 import pytest
@@ -12,6 +13,7 @@ from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.tallying import (
+    MAX_BATCH_VOTE_COUNT,
     FragmentBatchReply,
     FragmentBatchRequest,
     FragmentsRequest,
@@ -53,6 +55,24 @@ def test_lost_slices_cost_less_than_one_request_for_each_vote(is_listed):
     request_count = counts[RestoreRequest] + counts[FragmentsRequest] + counts[FragmentBatchRequest]
     assert request_count < EARLY_VOTE_COUNT
     assert fleet.simulation.count_marks()[Mark.VOTE_BATCH_REBUILT]
+
+
+def test_requests_without_an_answer_are_for_a_bounded_number_of_votes(monkeypatch):
+    monkeypatch.setattr(batch_rebuilder, "MAX_BATCH_COUNT", 2)
+    (fleet, servers), voters = lose_zone(is_listed=False), defaultdict(set)
+
+    def record_requests(process, _, frame):
+        for item in frame:
+            if type(item) is FragmentBatchRequest:
+                voters[process.index].update(item.votes)
+
+    fleet.simulation.hooks.on_send.append(record_requests)
+    fleet.simulation.network.lost_types.add(FragmentBatchReply)
+    fleet.start_request(servers[0], fleet.build_vote(fleet.phones[EARLY_VOTE_COUNT], 1))
+    fleet.wait_until(lambda: voters)
+    fleet.advance_time(5)
+
+    assert max(map(len, voters.values())) == 2 * MAX_BATCH_VOTE_COUNT
 
 
 @pytest.mark.parametrize("fault", ["lost replies", "lost jobs", "corrupt fragments"])

@@ -6,6 +6,7 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.messages.dispersal import StoreFragments, UploadRequest
 from tallynet.protocol.messages.tallying import RestoreRequest, TaskResult
 from tallynet.protocol.roles.holder import slice_standby
+from tallynet.protocol.services.tallying import batch_rebuilder
 from tests.gateway.simulated import Fleet
 from tests.simulation.support import count_sent_messages, request_checkpoint
 
@@ -93,6 +94,8 @@ def test_standbys_get_the_first_votes_of_a_height_without_a_rebuild():
 
 
 def test_new_standby_pulls_the_slices_of_earlier_phones_a_few_at_a_time(monkeypatch):
+    """It applies where batches do not, as on a thin link."""
+    monkeypatch.setattr(batch_rebuilder, "MIN_BATCH_VOTE_COUNT", 1_000)
     monkeypatch.setattr(slice_standby, "MAX_PULLED_PHONE_COUNT", 4)
     fleet, requests = Fleet(absent_count=1_000), defaultdict(set)
     fleet.submit_votes(fleet.phones[1:], 1)

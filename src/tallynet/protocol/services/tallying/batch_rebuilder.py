@@ -1,9 +1,9 @@
 """Rebuilds one slice of many votes of a cell with phones, a batch of votes at a time.
 
 A lost server can leave a slice of 100,000 votes missing. One request for each would occupy every
-server's event loop. So the peer that needs the slice asks each holder once for each batch, and a job
-decodes the votes. A vote that fails here is left to reconstruction.py, which searches further and
-reports a loss. See journal/decisions/zone-cut.md.
+server's event loop. So the peer that needs the slice asks each holder once for each batch, and a
+job decodes the votes. A vote that fails here is left to reconstruction.py, which searches further
+and reports a loss. See journal/decisions/zone-cut.md.
 """
 
 from collections import defaultdict
