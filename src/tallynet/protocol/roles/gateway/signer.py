@@ -23,8 +23,9 @@ from tallynet.protocol.roles.gateway.tunnel import Tunnel
 from tallynet.voter_protocol.keys import SigningKey
 from tallynet.voter_protocol.statements import NO_VOTE_ID, ServerStatement
 
-# A merge of confirmations costs a commit with a set of the whole fleet, and a check of the peer.
-MERGE_INTERVAL_SECONDS = 0.2
+# A merge of confirmations costs a commit, a check of the peer and a reply to each gateway. At this
+# interval, a confirmation is still faster than a vote, and is answered before it is repeated.
+MERGE_INTERVAL_SECONDS = 1 / 3
 MIN_JOB_STATEMENT_COUNT = 16  # fewer take less time here than a job's round trip
 
 _Signatures = list[tuple[bytes, bytes]]  # each statement, with its signature
