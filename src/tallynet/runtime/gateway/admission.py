@@ -44,6 +44,8 @@ SubmitRequest = Callable[[str, Mapping[str, str], bytes, Callable[[Answer], None
 
 def get_address_group(host: str) -> str:
     """Return what one client controls: an IPv4 address, or an IPv6 network of 64 bits."""
+    if ":" not in host:  # the kernel's form of an IPv4 address is canonical
+        return host
     address = parse_address(host)
     if isinstance(address, ipaddress.IPv6Address):
         return str(ipaddress.IPv6Network((address.packed, 64), strict=False))

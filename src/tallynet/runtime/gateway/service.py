@@ -5,6 +5,7 @@ Only the workers parse TLS and HTTP, so no exception of a parser can stop the pe
 
 import contextlib
 import socket
+import sys
 from collections.abc import Iterator
 
 from tallynet.errors import OperatorError
@@ -62,6 +63,8 @@ def _open_listeners(host: str, port: int, resources: contextlib.ExitStack) -> li
                 (address, port), family=get_family(address), backlog=LISTEN_BACKLOG
             )
             listener.setblocking(False)
+            if sys.platform == "linux":  # a worker then wakes once for a connection and its hello
+                listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
             listeners.append(resources.enter_context(listener))
     except OSError as error:
         raise OperatorError(f"the gateway cannot listen on {host}:{port}: {error}") from error

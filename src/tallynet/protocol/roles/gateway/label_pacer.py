@@ -10,6 +10,7 @@ import math
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.placement import estimate_upload_seconds, has_low_bandwidth
+from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.roles.gateway.answers import RefusalError
 
 MAX_QUEUE_SECONDS = 0.5  # before an answer
@@ -22,11 +23,17 @@ class LabelPacer:
         self._index = environment.identity.index
         self._history = history
         self._idle_time = -math.inf  # when the last answer has left the uplink
+        self._registry: Registry | None = None  # that of `_is_limited`
+        self._is_limited = False
 
     @property
     def is_limited(self) -> bool:
-        member = self._history.epoch.registry.find_member(self._index)
-        return member is not None and bool(member.uplink_kbps) and has_low_bandwidth(member)
+        """Each connection asks for it."""
+        if (registry := self._history.epoch.registry) is not self._registry:
+            member = registry.find_member(self._index)
+            self._registry = registry
+            self._is_limited = bool(member and member.uplink_kbps and has_low_bandwidth(member))
+        return self._is_limited
 
     def reserve_uplink(self, byte_count: int) -> RefusalError | None:
         """Return the refusal, if earlier answers are still queued."""
