@@ -396,8 +396,7 @@ def test_busy_worker_passes_votes_in_batches_and_delays_no_other_route(monkeypat
         add_requests([0, 2, 3])
         add_requests([1], "GET /v1/state")
         assert sent_ids == [0, 1]
-        while len(sent_ids) == 2:
-            await asyncio.sleep(0.01)
+        await asyncio.sleep(request_batch.INTERVAL_SECONDS)  # it ends after the batch's timer
         assert sent_ids == [0, 1, 2, 3]
         add_requests(range(4, 5 + max_count))
         assert sent_ids == list(range(4 + max_count))
