@@ -63,3 +63,6 @@ emulated queue is bounded, a round took 119 s before and 122 s after (one run ea
 uploads in the larger networks; without it, nothing changed.
 
 **Cost and limit.** A fast server without a rate waits one round trip, once in the life of its process. A rate that is registered too high is not probed.
+
+With 12 peers and 5 servers at 128 kbit/s, a stated rate of 100 Mbit/s costs 43 uploads for 7, and 224 s for 106 s (simulated). Probing a stated rate too was rejected: the first large message of every delegate would wait a
+round trip, or a timeout if its holder has just failed. That case of `test_each_voter_uploads_once_to_thin_servers_with_a_stated_rate` is expected to fail.

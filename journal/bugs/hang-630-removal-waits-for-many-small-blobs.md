@@ -4,5 +4,8 @@
 - **Symptom:** `liveness: the removal of [...] has not happened within 150 s`. The removal is accepted, and its reason is that the other peers first copy labels and fragments. Nothing is lost.
 - **What a trace shows:** The copy is slow, and not stuck: it went from round 2 to round 6, the last, in those 150 s. The peers sent 20,794 requests for about 650 blobs, with round trips of about 0.4 s, and most uplinks have 128 or 256 kbit/s.
   The trace is of the same seed with lost jobs, which fails in the same way for another batch.
-- **Likely cause, not confirmed:** A tally of 2,000 probes is cut into over 100 blobs, and each keeper rebuilds each blob from several others, so round trips and headers dominate.
+- **Cause:** A tally of 2,000 probes is cut into over 100 blobs, and each keeper rebuilds each blob from several others, so round trips and headers dominate.
+- **Confirmed** by a directed run (simulated; 128 kbit/s, round trips of 0.4 s): three new servers sent 1,175 requests for three tallies, one for each blob, and the removal took 69 s.
+  A round with a checkpoint has 128 parts, which are part of the disk format, and a keeper fetches at most 16 at a time. A tally of full size is bound by the link instead.
+- **Test:** `test_new_keeper_fetches_a_small_tally_with_few_requests` in `tests/simulation/test_repair_pacing.py` is expected to fail.
 - **Not fixed.** The simulator's limit is unchanged. One request for the fragments of several blobs would be the first thing to try.

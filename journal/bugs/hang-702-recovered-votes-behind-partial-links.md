@@ -1,9 +1,14 @@
 # hang-702: with lasting partial links, a round aborts again and again
 
-It is open, and traced only to its decisions. The simulator found it: seed 7100087 on `f6743ec7`, with 56 peers in 9 or more cells. It was one of two failures in a sweep of new seeds that was stopped before its 300th.
+- **Found by:** the simulator: seed 7100087 on `f6743ec7`, with 56 peers in 10 cells. A fully connected quorum ran, and round 4 had eight attempts in 600 s. Seed 6159 on `b31e81e8` had three timeouts with recovered batches.
+- **Cause:** Polls reach a holder of a released cell through its relay, and no executor does. An abort then abandons the vote that an executor has reported. But one report is sent and forwarded at a time,
+  always for the first missing vote, and the next checkpoint recovers the others again. So each vote cost one abort, and each timeout doubles the next one.
+- **Directed run** (simulated; 18 servers, default timeouts): two of a cell's three holders are down, and the third reaches only its relay. With five votes, the round was not final after 900 s, and two were abandoned.
+  Another 600, 1,200 and 2,400 s were due.
+- **Fix:** If fewer holders have answered the executor than a vote has slices, the abort abandons all recovered votes of that cell. The run then ends after 163 s, and one with 15 servers after 418 s.
+  A timeout also no longer waits for three recoveries because some other holder is down, if the poll reaches enough of the silent ones.
+- **Rejected:** A report that names every failed vote. Only 400 KB of votes are rebuilt at a time, which is four of full size. Ignoring the inventories of absent servers after some aborts: a holder that has really returned would be ignored too.
+- **Limit:** If the holders that answer have lost their disks, they count as enough, and votes are still abandoned singly. The seed itself runs differently on every later commit, and was not run with the fix.
+- **Test:** `test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together` in `tests/simulation/test_released_votes.py`.
 
-A fully connected quorum runs, and other servers have partial links. Round 4 had eight attempts in 500 s. They ended in turn with the tally's timeout and with a vote that could not be rebuilt, and checkpoints followed
-each abort. Seed 6159 on `b31e81e8`, which precedes the [recovery budget](../decisions/recovery-budget.md), had three such timeouts with recovered batches. The likely cause is that a poll reaches the holders of a
-released vote, while no executor does. No test covers it.
-
-The other failure, seed 7100048, wiped two of four servers around a decision that was chosen but never announced. The survivors rightly found no quorum, so the simulator's bound on faults probably counts that height as ended.
+The other failure of that sweep, seed 7100048, wiped two of four servers around a decision that was chosen but never announced. The survivors rightly found no quorum, so the simulator's bound on faults probably counts that height as ended.

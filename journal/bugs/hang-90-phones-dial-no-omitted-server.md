@@ -15,3 +15,4 @@
 - **Fixed for up to 128 outbound-only acceptors:** Each now pings up to 8 of *all* omitted servers, drawn at random, so the case of 12 servers is an ordinary test. Letting a fixed few
   peers dial each omitted server would bound its fan-in in any fleet, but it must poll a quorum over those connections, so a few do not help. Larger fleets need a route
   through another peer, which was not built.
+- **Test of the rest:** `test_server_that_reaches_only_the_outbound_only_peers_of_a_large_fleet_can_vote` in `tests/simulation/test_split_servers.py`, with 129 of them, is expected to fail.

@@ -14,6 +14,7 @@ from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
+from tallynet.protocol.roles.proposer.releases import MAX_RECOVERY_COUNT
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
@@ -83,6 +84,30 @@ def test_vote_is_recovered_when_one_holder_returns_long_after_the_abort(reaches_
     simulation.scheduler.advance_time(20)
 
     assert get_status(simulation, others[0]).progress.vote_count == len(voters) + 1
+
+
+def test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together():
+    """hang-702. Each vote took an abort of its own, and each abort doubles the tally's timeout."""
+    simulation, servers, phones = start_fleet(18, 30, holders_per_cell=3)
+    cell = simulation.chain.epoch.layout.get_cell(phones[0])
+    voters, holder = {phone for phone in phones if phone in cell.voters}, cell.holders[0]
+    admit_votes(simulation, sorted(voters))
+    simulation.stop_peers([*voters, *cell.holders])
+    others = sorted(set(simulation.nodes) - voters - set(cell.holders))
+    admit_votes(simulation, others[:1])
+    simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
+    simulation.scheduler.advance_time(10)
+    layout = simulation.chain.epoch.layout
+    relay = layout.ranked[layout.tree.get_parent_node(layout.get_node(holder))]
+    cut_links(simulation, [holder], {*servers, *phones} - {holder, relay})
+    simulation.start_peers([holder])
+    simulation.scheduler.advance_time(30)
+
+    submit_votes(simulation, others)
+
+    assert simulation.wait_for_round(1, 600).counted.keys() >= set(others)
+    assert len(voters) > 3 and voters <= set(list_recovered_voters(simulation))
+    assert len(list_abort_reasons(simulation)) <= 1 + MAX_RECOVERY_COUNT
 
 
 def leave_unadmitted_vector(simulation, voter, holders):

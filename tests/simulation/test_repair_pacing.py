@@ -1,12 +1,28 @@
 """Repair pauses for the time in which it can have used a link, and not for round trips."""
 
+import pytest
+
 from tallynet.protocol.genesis import Settings
+from tallynet.protocol.messages.blobs import BlobRequest
+from tallynet.protocol.services.blobs.service import MAX_ACTIVE_SEARCH_COUNT
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.phases import REPAIR_TIMEOUT_SECONDS
 from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
-from tests.simulation.support import FIXED_RATES, PROBE_COUNT, run_round, start_peers
+from tests.simulation.support import (
+    FIXED_RATES,
+    PROBE_COUNT,
+    PROMPT_CHANGES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    count_sent_messages,
+    join_peers,
+    request_checkpoint,
+    run_round,
+    start_network,
+    start_peers,
+)
 
 
 def test_long_round_trips_leave_a_repair_within_the_liveness_limit():
@@ -22,3 +38,19 @@ def test_long_round_trips_leave_a_repair_within_the_liveness_limit():
 
     wait_for_shares(simulation, REPAIR_TIMEOUT_SECONDS)
     check_redundancy(simulation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hang-630: one request for each blob")
+def test_new_keeper_fetches_a_small_tally_with_few_requests():
+    """A round with a checkpoint has 128 parts, however small its tally is."""
+    simulation = start_network(4, PROMPT_CHANGES, probe_count=2_000)
+    admit_votes(simulation, [0])
+    request_checkpoint(simulation)
+    run_round(simulation, range(4))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    counts = count_sent_messages(simulation)
+
+    join_peers(simulation, 1)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+    assert counts[BlobRequest] <= MAX_ACTIVE_SEARCH_COUNT

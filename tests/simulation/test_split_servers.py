@@ -5,6 +5,7 @@ import pytest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.dispersal import CellView
+from tallynet.protocol.roles.maintenance.heartbeat_servers import MAX_DIALLING_PEER_COUNT
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
@@ -15,6 +16,7 @@ from tests.simulation.support import (
     abort_attempt,
     admit_votes,
     cut_links,
+    get_status,
     list_abort_reasons,
     remove_lost_servers,
     run_round,
@@ -273,3 +275,21 @@ def test_phones_dial_omitted_servers_that_rank_behind_their_backups(
     submit_votes(simulation, voters := {*omitted, *phones})
 
     assert wait_for_participants(simulation) == voters
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hang-90: no peer dials that server")
+def test_server_that_reaches_only_the_outbound_only_peers_of_a_large_fleet_can_vote():
+    simulation, (*holders, omitted), _ = start_fleet(12, 0, MAX_DIALLING_PEER_COUNT + 1)
+    outbound_only = list(simulation.nodes)[omitted + 1 :]
+    simulation.stop_peers([omitted])
+    cut_links(simulation, [omitted], holders)
+    run_round(simulation, [*holders, *outbound_only])
+    simulation.scheduler.advance_time(30)
+    simulation.start_peers([omitted])
+    other_count = get_status(simulation, 0).progress.quorum - 1
+    admit_votes(simulation, outbound_only[:other_count])
+
+    submit_votes(simulation, [omitted])
+    simulation.scheduler.advance_time(180)
+
+    assert simulation.last_final_round == 2

@@ -32,8 +32,9 @@ def test_round_on_thin_uplinks_repeats_no_transfer():
     simulation.wait_until(is_final, 600, "round 1")
 
 
-def start_thin_network(peer_count, server_count):
-    members = [build_member(i, accepts_inbound=i < server_count) for i in range(peer_count)]
+def start_thin_network(peer_count, server_count, stated_kbps=0):
+    members = [build_member(i, stated_kbps) for i in range(server_count)]
+    members += [build_member(i, accepts_inbound=False) for i in range(server_count, peer_count)]
     links = (LinkClass(1, 128, 100_000, 1),)
     genesis = build_genesis(Settings(straggler_timeout_seconds=300), members)
     simulation = Simulation(Scenario(seed=0, genesis=genesis, links=links))
@@ -62,6 +63,22 @@ def test_thin_uplinks_carry_each_fragment_once_and_keep_their_quorum(peer_count,
 
     assert set(copy_counts.values()) == {1}
     assert simulation.wait_for_round(1, 1).counted.keys() == set(peers)
+
+
+OVERSTATED_RATE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hang-6: a server paces by its stated rate"
+)
+
+
+@pytest.mark.parametrize("stated_kbps", [128, pytest.param(100_000, marks=OVERSTATED_RATE)])
+def test_each_voter_uploads_once_to_thin_servers_with_a_stated_rate(stated_kbps):
+    simulation = start_thin_network(12, 5, stated_kbps)
+    counts = count_sent_messages(simulation)
+
+    submit_votes(simulation, range(12))
+    simulation.wait_for_round(1, 600)
+
+    assert counts[Upload] <= 12
 
 
 def test_round_on_thin_uplinks_replaces_a_leader_that_pauses_during_its_transfers():

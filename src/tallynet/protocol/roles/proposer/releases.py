@@ -29,15 +29,16 @@ def plan_releases(
     if abort.cause in (AbortCause.TALLY_TIMEOUT, AbortCause.LOST_LABELS):  # no cell is singled out
         # The poll can reach a holder that no executor reaches. Each recovery would then time out.
         for loss in losses:
-            if loss.voter is not None and _is_recovery_futile(history, ledger, loss, reachable):
-                abandoned[loss.height] |= PeerSet.from_indices([loss.voter])
+            abandoned[loss.height] |= _find_futile_voters(history, ledger, loss, reachable)
         released = (replace(r, abandoned=abandoned[r.height]) for r in release_batches(ledger))
         return replace(abort, released=tuple(released))
     epoch = history.epoch
     cells: dict[int, PeerSet] = defaultdict(PeerSet)  # by height
     for loss in losses:
         cells[loss.height] |= PeerSet.from_indices([loss.cell_index])
-        if loss.voter is not None and _is_unreadable(history, ledger, loss, reachable):
+        abandoned[loss.height] |= _find_futile_voters(history, ledger, loss, reachable)
+        # Its fragments are corrupt, so each inventory would show the vote.
+        if loss.voter is not None and not _find_silent_holders(history, loss):
             abandoned[loss.height] |= PeerSet.from_indices([loss.voter])
     for batch in ledger.recovered_batches if abort.cause is AbortCause.UNSTORED_RECOVERY else ():
         cells[batch.height] |= PeerSet.from_indices(batch.closed_set_checksums)
@@ -62,10 +63,26 @@ def plan_releases(
     return replace(abort, batch=batch if kept else None, released=tuple(releases))
 
 
-def _is_unreadable(history: History, ledger: Ledger, loss: Loss, reachable: PeerSet) -> bool:
-    """Return whether the fragments are corrupt, so that each inventory would show the vote."""
-    is_proven = not _find_silent_holders(history, loss)
-    return is_proven or _is_recovery_futile(history, ledger, loss, reachable)
+def _find_futile_voters(
+    history: History, ledger: Ledger, loss: Loss, reachable: PeerSet
+) -> PeerSet:
+    """Return those whose votes another recovery would list, and no executor would get.
+
+    A report names one vote. If too few holders have answered, it applies to the whole cell.
+    """
+    if loss.voter is None or not _has_recovered_vote(ledger.batches, loss):
+        return NO_PEERS
+    layout, silent = history.load_released_layout(loss.height), _find_silent_holders(history, loss)
+    if (cell := layout.get_cell(loss.voter)) is None:
+        return NO_PEERS
+    # Otherwise a holder that the poll misses too may have stopped since the last recovery.
+    polled_count = len(silent & reachable & cell.rule.members)
+    is_polled = silent <= reachable or polled_count >= layout.slice_count
+    if not is_polled and _count_recoveries(history, loss) < MAX_RECOVERY_COUNT:
+        return NO_PEERS
+    if len(cell.rule.members - silent) >= layout.slice_count:
+        return PeerSet.from_indices([loss.voter])
+    return ledger.find_batch_voters(loss.height) & cell.voters
 
 
 def _find_silent_holders(history: History, loss: Loss) -> PeerSet:
@@ -82,16 +99,10 @@ def _is_holder(history: History, loss: Loss, voter: int) -> bool:
     return cell is not None and voter in cell.rule.members
 
 
-def _is_recovery_futile(history: History, ledger: Ledger, loss: Loss, reachable: PeerSet) -> bool:
-    """A holder that the poll misses too may have stopped since the vote's last recovery."""
-    if not _has_recovered_vote(ledger.batches, loss):
-        return False
-    if _find_silent_holders(history, loss) <= reachable:
-        return True
+def _count_recoveries(history: History, loss: Loss) -> int:
     outcomes = (history.get_decision(h).outcome for h in range(loss.height, history.height))
     checkpoints = (outcome for outcome in outcomes if isinstance(outcome, Checkpoint))
-    count = sum(_has_recovered_vote(checkpoint.recovered, loss) for checkpoint in checkpoints)
-    return count >= MAX_RECOVERY_COUNT
+    return sum(_has_recovered_vote(checkpoint.recovered, loss) for checkpoint in checkpoints)
 
 
 def _has_recovered_vote(batches: Iterable[Batch], loss: Loss) -> bool:
