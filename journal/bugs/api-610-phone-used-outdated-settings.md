@@ -6,5 +6,6 @@
 - **Cause:** The phone repeats the last status of a gateway, and replaces only the fields that it has from certificates. It took "the open task is that of the genesis" for "the task has never changed".
 - **Fix:** In a status of another round, the minimum is at most that of the phone's server list, which precedes every lower minimum. Any result with a `next_task` shows that rounds can have other tasks.
   A phone that is catching up leaves the check of the rows to the gateway too.
-- **Not changed:** After a return to the first task, a phone accepts a vote without `task_digest` again, and a peer does not. A result does not say whether a published task has ever differed.
+- **Fixed later:** After a return to the first task, a phone accepted a vote without `task_digest` again, which could have been computed for the task in between. A result does not say whether a task has ever differed.
+  The [settings that the phone now stores](api-620-old-status-stopped-a-learner.md) do, and they also replace the minimum of the server list.
 - **Tests:** `tests/changes/test_running_phone.py`.

@@ -5,6 +5,7 @@ import hashlib
 import numpy as np
 import pytest
 
+from tallynet.client import WrongTaskError
 from tallynet.cluster.manifest import load_cluster
 from tallynet.embedding import EmbeddedPeer
 from tallynet.phone import api
@@ -69,6 +70,9 @@ def test_phone_serves_the_rounds_of_another_task_after_a_return_to_the_first(fle
 
     assert tally.counts.tolist() == [2, 2, 2]
     assert phone.get_status().task_digest == "first"
+    open_round = phone.get_status().last_final_round + 1
+    with pytest.raises(WrongTaskError, match="must have task_digest"):
+        phone.submit_vote(open_round, np.ones(PROBE_COUNT, int), HANG_TIMEOUT_SECONDS)
 
 
 def test_old_status_of_a_gateway_does_not_hide_a_lower_minimum(fleet, monkeypatch):

@@ -143,14 +143,10 @@ class PhoneRoutes:
         return phone if phone and host and phone.is_ready and not host.failure.done() else None
 
     @property
-    def _has_new_task(self) -> bool:
-        return self._phone is not None and self._phone.open_task != self._settings.task
-
-    @property
-    def _may_have_changed_task(self) -> bool:
-        """Whether any round can have another task than the genesis, which may have returned."""
-        held = self._phone.state.final_result if self._phone else None
-        return self._has_new_task or (held is not None and held.statement.next_task is not None)
+    def _has_changed_task(self) -> bool:
+        """Whether any round has had another task than the genesis, which may have returned."""
+        settings = self._phone.state.open_settings if self._phone else None
+        return settings is not None and settings.has_changed_task
 
     @property
     def _open_settings(self) -> Settings:
@@ -159,7 +155,8 @@ class PhoneRoutes:
 
     def _describe_status(self) -> PeerStatus:
         status = self._status
-        if self._may_have_changed_task:  # `status` can be older
+        held = self._phone.state.final_result if self._phone else None
+        if self._has_changed_task or (held and held.statement.next_task):  # `status` can be older
             status = replace(status, key_sequence=max(1, status.key_sequence))
         if (phone := self._phone) is None:
             cause, reason = self._obstacle
@@ -259,7 +256,10 @@ class PhoneRoutes:
         timeout_seconds = parse_timeout(request, DEFAULT_VOTE_TIMEOUT_SECONDS)
         submitted = SubmittedVote(request, body := await request.read_body())
         vote = Vote(np.zeros(0, np.int32), hashlib.sha256(body).digest())  # until it is parsed
-        if submitted.task_digest in (None, self._settings.task_digest) and not self._has_new_task:
+        if (
+            submitted.task_digest in (None, self._settings.task_digest)
+            and not self._has_changed_task
+        ):
             vote = submitted.parse_vote(self._settings)
         pending: VoteResult | None = None  # once this request's vector may have been stored
 
@@ -270,7 +270,7 @@ class PhoneRoutes:
             phone.ready_file_digest = submitted.ready_file_digest
             # Only the open round needs the vector, and the phone knows the task of no other one.
             if round_number == phone.last_decided_round + 1 == phone.state.last_final_round + 1:
-                vote = submitted.parse_vote(self._open_settings, self._has_new_task)
+                vote = submitted.parse_vote(self._open_settings, self._has_changed_task)
             result = VoteResult(VoteState.PENDING)
             with contextlib.suppress(OSError):  # the phone restarts, with or without the vote
                 result = phone.submit_vote(round_number, vote.vector, vote.digest)
@@ -326,7 +326,7 @@ class PhoneRoutes:
 
     async def _get_tally(self, request: Request) -> Response:
         # Otherwise only a gateway knows the round's probe_count.
-        if self._ready_phone and not self._may_have_changed_task:
+        if self._ready_phone and not self._has_changed_task:
             parse_row_range(request, self._settings.probe_count)
         _, seconds = await self._require_final_round(request)
         read_tally = partial(read_result, _format_target(request))

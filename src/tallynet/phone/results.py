@@ -8,7 +8,7 @@ from tallynet.phone.interface import FinalLabels
 from tallynet.phone.platform import ServerError
 from tallynet.phone.session import Session
 from tallynet.phone.state import Download, HeldResult, PhoneState, decode_result
-from tallynet.protocol.genesis import Settings
+from tallynet.protocol.records.settings_history import PhoneSettings
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import Vector
 from tallynet.voter_protocol.bodies import Body, Status, require_section
@@ -111,15 +111,15 @@ def _build_query(state: PhoneState, backlog: int | None) -> dict[str, int | str]
     return query
 
 
-def _decode_settings(answer: Body) -> Settings:
+def _decode_settings(answer: Body) -> PhoneSettings:
     try:
-        return msgspec.json.decode(require_section(answer.settings, "settings"), type=Settings)
+        return msgspec.json.decode(require_section(answer.settings, "settings"), type=PhoneSettings)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise FormatError(f"the settings are invalid: {error}") from error
 
 
 def _accept_result(
-    session: Session, answer: Body, backlog: int | None, settings: Settings | None
+    session: Session, answer: Body, backlog: int | None, settings: PhoneSettings | None
 ) -> None:
     state, next_round = session.state, session.state.last_final_round + 1
     certificate, result = session.verify_answer(answer, DecidedResult, FinalResult)

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from tallynet.errors import OperatorError
-from tallynet.protocol.genesis import Settings
+from tallynet.protocol.records.settings_history import PhoneSettings
 from tallynet.runtime.files import create_private_directory, replace_file, sync_directory
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.labels import Labels
@@ -110,7 +110,7 @@ class PhoneState(Struct, kw_only=True):
     final_result: HeldResult | None = None  # of that round, unless a recovery replaced later ones
     has_undelivered_labels: bool = False
     # The next five belong to the round after `last_final_round`.
-    open_settings: Settings | None = None  # unsigned; only a running phone requests them
+    open_settings: PhoneSettings | None = None  # unsigned; only a running phone requests them
     decided_result: HeldResult | None = None
     is_confirmed: bool = False
     vote: StoredVote | None = None

@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple, Self
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.decision import Decision
@@ -134,6 +134,12 @@ def _check_task_changes(changes: SettingChanges) -> None:
         )
 
 
+class PhoneSettings(Settings, frozen=True, kw_only=True):
+    """What a gateway tells a running phone about one round."""
+
+    has_changed_task: bool = False
+
+
 class _Period(NamedTuple):
     first_round: int
     settings: Settings
@@ -192,6 +198,10 @@ class SettingsHistory:
         """Return whether that round or an earlier one has another task than the genesis."""
         tasks = {p.settings.task for p in self.periods if p.first_round <= round_number}
         return len(tasks) > 1
+
+    def build_phone_settings(self, round_number: int) -> PhoneSettings:
+        fields = asdict(self.get_settings(round_number))
+        return PhoneSettings(**fields, has_changed_task=self.has_changed_task(round_number))
 
     @property
     def newest_settings(self) -> Settings:

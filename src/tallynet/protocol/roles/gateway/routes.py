@@ -213,7 +213,7 @@ class Routes:
         sections: dict[str, Any] = {"status": status}
         version = 0 if parameters.settings else self.get_state_version()  # it omits the settings
         if parameters.settings:
-            settings = self._history.get_settings(round_number + is_final)
+            settings = self._history.keyring.settings.build_phone_settings(round_number + is_final)
             sections["settings"] = msgspec.json.encode(settings)
         if round_number > status.last_decided_round:
             self._check_availability()
