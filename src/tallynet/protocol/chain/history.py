@@ -16,7 +16,7 @@ from tallynet.protocol.environment.disk_record import MAX_NAMED_ACCEPTOR_COUNT
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Removal, Settings
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.placement.layout import Layout, build_layout
+from tallynet.protocol.placement.layout import Layout, build_layout, get_proposer_offset
 from tallynet.protocol.placement.placement import build_placement
 from tallynet.protocol.placement.released_layout import ReleasedLayout
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
@@ -292,7 +292,8 @@ class History:
         settings = self.get_settings(position.round_number)
         reset_height = self.find_reset_height(position.round_number, height)
         placement = build_placement(settings, registry, placed, version)
-        layout = build_layout(settings, placement, reachable, leaving, demoted)
+        offset = get_proposer_offset(placement, height)
+        layout = build_layout(settings, placement, reachable, leaving, demoted, offset)
         named = () if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).incarnations
         round_height = self.list_heights(position.round_number).start
         outcome = None if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).outcome

@@ -246,7 +246,10 @@ class Layout:
         reachable: PeerSet,
         leaving: PeerSet = NO_PEERS,
         demoted: PeerSet = NO_PEERS,
+        proposer_offset: int = 0,
     ) -> None:
+        """`proposer_offset` is that of the height. Only the relay tree depends on it."""
+        self._proposer_offset = proposer_offset
         registry, members = placement.registry, placement.members
         self._find_ordinal = members.find_ordinal
         self._has_expired_members = bool(registry.expired & members.indices)  # before version 2
@@ -342,8 +345,10 @@ class Layout:
 
     @cached_property
     def tree(self) -> RelayTree:
+        proposer = next(demote_first(self.iterate_workers(self._proposer_offset), self.demoted))
+        root_node = min(self.get_node(proposer) or 0, len(self._ranked_ordinals) - 1)
         return plan_relay_tree(
-            self._settings, self.placement, self._ranked_ordinals, self._is_available
+            self._settings, self.placement, self._ranked_ordinals, self._is_available, root_node
         )
 
     def get_node(self, peer: int) -> int | None:
@@ -404,5 +409,6 @@ def build_layout(
     reachable: PeerSet,
     leaving: PeerSet = NO_PEERS,
     demoted: PeerSet = NO_PEERS,
+    proposer_offset: int = 0,
 ) -> Layout:
-    return Layout(settings, placement, reachable, leaving, demoted)
+    return Layout(settings, placement, reachable, leaving, demoted, proposer_offset)
