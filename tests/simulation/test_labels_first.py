@@ -3,6 +3,8 @@
 import pytest
 
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.relay import RelayReply
 from tallynet.simulation.client import LABELS
 from tests.simulation.support import (
     FIXED_RATES,
@@ -76,3 +78,20 @@ def test_round_that_needs_confirmations_is_not_served_early():
     submit_votes(simulation, servers + phones)
     wait_for_labels(simulation, servers)
     assert not any(simulation.nodes[p].process.peer.marks[Mark.STEP_POSTPONED] for p in servers)
+
+
+def test_delegate_sends_no_fragments_once_its_closed_cell_has_a_proposal():
+    simulation = start_network(6)
+    simulation.network.lost_types = {RelayReply}
+    submit_votes(simulation, simulation.nodes)
+    attempts = [process.peer._attempt for process in simulation.list_processes()]
+    simulation.wait_until(lambda: all(a.relay.has_proposal() for a in attempts), 10, "a proposal")
+    simulation.scheduler.advance_time(3)
+    message_counts = count_sent_messages(simulation)
+
+    for attempt in attempts:  # as if this vote had waited in the queue
+        attempt._disperser.disperse_vote(0, bytes(20), [b"x"] * attempt.cell.slice_count)
+    simulation.scheduler.advance_time(3)
+
+    assert simulation.last_final_round == 0
+    assert message_counts[StoreFragments] == 0

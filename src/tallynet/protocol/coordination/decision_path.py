@@ -76,7 +76,7 @@ class DecisionPath:
             return
         self._decided = Decided(self._epoch.height + 1, decision_hash)
         self._relay.end_broadcasts()
-        self._disperser.handle_decision()
+        self._disperser.stop_sending()
         self._silent_nodes |= self._relay.find_silent_nodes()
         for_servers = replace(self._decided, silent_nodes=self._silent_nodes)
         peers = [*self._relay.list_downstream_peers(), *self._disperser.voters]
@@ -115,6 +115,8 @@ class DecisionPath:
         return remaining_seconds > 0
 
     def check_timeouts(self) -> None:
+        if self._relay.has_proposal() and self._holder.has_closed_set:
+            self._disperser.stop_sending()  # its fragments would only delay the labels
         self._probe_successors()
         self._check_overdue_decision()
 

@@ -158,12 +158,15 @@ def count_first_fragments(
     return max(placement.slice_count, bisect.bisect(offsets, byte_count))
 
 
-def _exclude_busy_peers(
-    placement: Placement, holders: Sequence[int], busy_peers: Sequence[int]
-) -> list[int]:
-    """Keep one that has most of the uplink capacity of `holders`: the others cannot replace it."""
-    total_kbps = sum(map(placement.get_rate, holders))
-    excluded = [peer for peer in busy_peers if 2 * placement.get_rate(peer) <= total_kbps]
+def _exclude_busy_peers(placement: Placement, cell: Cell, busy_peers: Sequence[int]) -> list[int]:
+    """Keep one that has so much of the holders' uplink capacity that the others cannot replace it.
+
+    That is half of it, or an eighth if each holder has many voters.
+    """
+    holders = cell.holders
+    has_many_voters = len(cell.other_voters) > MAX_HELPED_VOTERS_PER_HOLDER * len(holders)
+    max_kbps = sum(map(placement.get_rate, holders)) / (8 if has_many_voters else 2)
+    excluded = [peer for peer in busy_peers if placement.get_rate(peer) <= max_kbps]
     return [peer for peer in holders if peer not in excluded] or list(holders)
 
 
@@ -172,7 +175,7 @@ def _replace_delegates(
 ) -> Mapping[int, int]:
     """Spread the voters of a delegate that now leads, or is no holder, over the other holders."""
     leader, counts = cell.get_first_leader(height), Counter(delegates.values())
-    holders = _exclude_busy_peers(placement, cell.holders, [leader])
+    holders = _exclude_busy_peers(placement, cell, [leader])
     if not counts.keys() - holders:
         return delegates
     rates = {peer: placement.get_rate(peer) for peer in holders}
@@ -200,7 +203,7 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
         % placement.worker_count
     ]
     busy_peers = (cell.get_first_leader(height), proposer)
-    holders = _exclude_busy_peers(placement, cell.holders[::-1], busy_peers)
+    holders = _exclude_busy_peers(placement, cell, busy_peers)[::-1]
     # (seconds per unit of vote size if it takes one more vote, position, votes including its own)
     counts = [1 + is_relay[cell.holders.index(holder)] for holder in holders]
     heap = [((count + 1) / get_rate(holders[i]), i, count) for i, count in enumerate(counts)]

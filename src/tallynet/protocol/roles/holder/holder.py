@@ -77,6 +77,10 @@ class Holder:
         return is_holder and self._store.get_closed_set(self._cell.index) is None
 
     @property
+    def has_closed_set(self) -> bool:
+        return self._store.get_closed_set(self._cell.index) is not None
+
+    @property
     def is_voting_ending(self) -> bool:
         return 100 * self._reporter.awaited_count <= FINAL_VOTES_PERCENT * len(self._cell.voters)
 

@@ -139,7 +139,7 @@ class Disperser:
         """Those whose votes this peer has dispersed."""
         return list(self._dispersals)
 
-    def handle_decision(self) -> None:
+    def stop_sending(self) -> None:
         self._sender.is_ended = True
 
     def set_absent_peers(self, absent: PeerSet) -> None:

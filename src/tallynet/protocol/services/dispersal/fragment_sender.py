@@ -79,7 +79,7 @@ class FragmentSender:
         self._sessions: set[tuple[int, int]] = set()  # it includes their holders and sessions
         self._idle_time = -math.inf  # when the uplink has sent all earlier fragments, by the hint
         self._is_step_scheduled = False
-        self.is_ended = False  # by the height's decision
+        self.is_ended = False  # by the height's decision, or by a proposal for the closed cell
 
     @property
     def is_idle(self) -> bool:
@@ -124,6 +124,8 @@ class FragmentSender:
                 self._outbox.send_message(item.holder, item.message)
 
     def _send_fragments(self) -> None:
+        if self.is_ended:
+            return
         now = self._clock.now
         kbps: float = self._member.uplink_kbps
         probe = None if kbps else self._detector.uplink
@@ -172,5 +174,5 @@ class FragmentSender:
     def _continue_sending(self) -> None:
         """A large vote takes hundreds of steps, so none runs the other components' checks."""
         self._is_step_scheduled = False
-        if not self.is_ended and (self._queue or self._replica_queue):
+        if self._queue or self._replica_queue:
             self._send_fragments()
