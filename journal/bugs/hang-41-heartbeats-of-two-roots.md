@@ -76,3 +76,5 @@ A backup now lends a server the count of its own tree, as it did for an outbound
 lends a borrowed count, so none circulates. An expiry in place of the mark would have delayed each true report by its length. Of 480 new simulated networks with random cuts, 11 had a lasting false
 report before, and none of those 11 has one now. A server whose root and both backups are outside the counted tree can still have one; none was seen.
 **Test:** `test_server_borrows_the_count_of_a_root_that_it_misses_until_the_quorum_is_lost` in `tests/simulation/test_status.py`.
+
+After the redesign of the leaders and the failure detector, 300 such networks on `c5624c67` had no peer of the quorum that reported `no_quorum` throughout a minute, 90 s after the cuts (simulated).

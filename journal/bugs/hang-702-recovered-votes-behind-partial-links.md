@@ -8,7 +8,9 @@
 - **Fix:** If fewer holders have answered the executor than a vote has slices, the abort abandons all recovered votes of that cell. The run then ends after 163 s, and one with 15 servers after 418 s.
   A timeout also no longer waits for three recoveries because some other holder is down, if the poll reaches enough of the silent ones.
 - **Rejected:** A report that names every failed vote. Only 400 KB of votes are rebuilt at a time, which is four of full size. Ignoring the inventories of absent servers after some aborts: a holder that has really returned would be ignored too.
-- **Limit:** If the holders that answer have lost their disks, they count as enough, and votes are still abandoned singly. The seed itself runs differently on every later commit, and was not run with the fix.
-- **Test:** `test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together` in `tests/simulation/test_released_votes.py`.
+- **What remains:** The seed still fails with this fix applied to `f6743ec7`. It then abandons four votes at once, but a dump of its jobs shows two more causes. A failed search takes 20 to 30 s, since it tries all silent repairers,
+  so that seed's timeout of 13 s ends an attempt before any report. And a partly linked voter that is a holder leaves a new vote on its own disk alone; the other holders answer, so such votes are abandoned singly.
+  Even at best, a holder that the polls reach costs one whole timeout of 300 s, since its silence towards one executor proves nothing. A fetch through the relay tree would remove the cause, and was not built.
+- **Tests:** `test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together` in `tests/simulation/test_released_votes.py`. The test after it is expected to fail.
 
 The other failure of that sweep, seed 7100048, wiped two of four servers around a decision that was chosen but never announced. The survivors rightly found no quorum, so the simulator's bound on faults probably counts that height as ended.

@@ -16,6 +16,7 @@ from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.roles.proposer.releases import MAX_RECOVERY_COUNT
 from tallynet.simulation.budgets import count_interruptions
+from tallynet.simulation.phases import ROUND_TIMEOUT_SECONDS
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tests.simulation.mixed_fleets import prefer_gateway
@@ -86,8 +87,8 @@ def test_vote_is_recovered_when_one_holder_returns_long_after_the_abort(reaches_
     assert get_status(simulation, others[0]).progress.vote_count == len(voters) + 1
 
 
-def test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together():
-    """hang-702. Each vote took an abort of its own, and each abort doubles the tally's timeout."""
+def release_votes_behind_a_relay():
+    """One holder of a released cell returns, with a link only to its parent in the relay tree."""
     simulation, servers, phones = start_fleet(18, 30, holders_per_cell=3)
     cell = simulation.chain.epoch.layout.get_cell(phones[0])
     voters, holder = {phone for phone in phones if phone in cell.voters}, cell.holders[0]
@@ -101,6 +102,12 @@ def test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together():
     relay = layout.ranked[layout.tree.get_parent_node(layout.get_node(holder))]
     cut_links(simulation, [holder], {*servers, *phones} - {holder, relay})
     simulation.start_peers([holder])
+    return simulation, cell, voters, others
+
+
+def test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together():
+    """hang-702. Each vote took an abort of its own, and each abort doubles the tally's timeout."""
+    simulation, _, voters, others = release_votes_behind_a_relay()
     simulation.scheduler.advance_time(30)
 
     submit_votes(simulation, others)
@@ -108,6 +115,22 @@ def test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together():
     assert simulation.wait_for_round(1, 600).counted.keys() >= set(others)
     assert len(voters) > 3 and voters <= set(list_recovered_voters(simulation))
     assert len(list_abort_reasons(simulation)) <= 1 + MAX_RECOVERY_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hang-702: it waits for the tally's timeout"
+)
+def test_round_does_not_wait_for_a_recovered_vote_that_only_the_polls_reach():
+    simulation, cell, _, others = release_votes_behind_a_relay()
+    for holder in cell.holders[1:]:
+        simulation.wipe_peer(holder)
+    simulation.start_peers(cell.holders[1:])
+    simulation.scheduler.advance_time(30)
+
+    submit_votes(simulation, others)
+    simulation.scheduler.advance_time(ROUND_TIMEOUT_SECONDS)
+
+    assert simulation.last_final_round == 1
 
 
 def leave_unadmitted_vector(simulation, voter, holders):
