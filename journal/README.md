@@ -40,6 +40,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Adding the batches of a round, and storing the sum](decisions/folds.md)
 - [Learners convert their labels at a task change](decisions/following-tasks.md)
 - [Confirming a new process](decisions/freshness.md)
+- [The CPU time of a visit](decisions/gateway-cost.md)
 - [A gateway's worker processes](decisions/gateway-workers.md)
 - [Gateways and the voter protocol](decisions/gateway.md)
 - [One black-box harness](decisions/harness.md)

@@ -13,7 +13,7 @@ from random import Random
 import pytest
 
 from tallynet.cluster.gateway_authority import GatewayAuthority
-from tallynet.protocol.roles.gateway.answers import Answer
+from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
 from tallynet.runtime.event_loop import EventLoop
 from tallynet.runtime.gateway import (
     admission,
@@ -322,6 +322,22 @@ def test_overloaded_peer_gets_no_request_and_spreads_the_retries(run_with_fronte
         assert (await read_until_closed(admitted)).startswith(b"HTTP/1.1 200")
         endpoint.is_overloaded = False
         assert await endpoint.read_status(GET) == 200
+
+    run_with_frontend(run_test)
+
+
+def test_refusal_on_an_admitted_connection_spreads_the_retries_too(run_with_frontend, monkeypatch):
+    monkeypatch.setattr(admission, "RETURN_RATE", 0.01)
+
+    async def run_test(endpoint):
+        def refuse_request(route, query, body, send_answer):
+            endpoint.is_overloaded = True
+            send_answer(RefusalError("overloaded", "too many votes wait").answer)
+
+        endpoint.answer_request = refuse_request
+        reader = await endpoint.open_connection(GET.replace(b"close", b"keep-alive") + GET)
+        last_answer = (await read_until_closed(reader)).split(b"HTTP/1.1 503")[2]
+        assert b"Retry-After: %d\r\n" % admission.MAX_RETRY_AFTER_SECONDS in last_answer
 
     run_with_frontend(run_test)
 

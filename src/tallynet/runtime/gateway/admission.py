@@ -16,6 +16,7 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from functools import cached_property, partial
+from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -118,7 +119,7 @@ class Admission:
                 self._connection_limiter.take_token(group, time.monotonic())
             except (OSError, RefusalError):  # the first if it has been reset
                 return True
-            is_refused = 2 * len(self._queue) > MAX_QUEUED_COUNT or self._is_overloaded()
+            is_refused = self._is_refusing()
             delay = self._reserve_retry_delay() if is_refused else 0
             version = 0 if is_refused else self._permit_cached_answer(group)
             order = ConnectionOrder(
@@ -160,6 +161,9 @@ class Admission:
     def record_duration(self, route: str, status_code: int, seconds: float) -> None:
         self.durations.labels(route if route in ROUTES else "other", status_code).observe(seconds)
 
+    def _is_refusing(self) -> bool:
+        return 2 * len(self._queue) > MAX_QUEUED_COUNT or self._is_overloaded()
+
     def _permit_cached_answer(self, group: str) -> int:
         """Return the `state_version` of a new connection."""
         try:
@@ -184,6 +188,10 @@ class Admission:
             self._loop.call_soon(self._submit_requests)
 
     def _send_answer(self, channel: Channel, request: PhoneRequest, answer: Answer) -> None:
+        if answer.status_code == HTTPStatus.SERVICE_UNAVAILABLE and self._is_refusing():
+            # Its connection was admitted before the overload, and returns with the refused ones.
+            delay = max(answer.retry_after_seconds or 0, self._reserve_retry_delay())
+            answer = answer._replace(retry_after_seconds=delay)
         channel.send_message(PhoneAnswer(request.request_id, answer))
         seconds = time.monotonic() - request.start_time
         self.record_duration(request.route, answer.status_code, seconds)
