@@ -20,8 +20,14 @@ from tallynet.protocol.messages.tallying import (
     RestoreRequest,
 )
 from tallynet.protocol.services.tallying import batch_rebuilder, fragment_store
+from tallynet.protocol.services.tallying.slice_counter import SliceCounter
 from tests.gateway.simulated import Fleet
-from tests.simulation.support import count_sent_messages, read_tally, request_checkpoint
+from tests.simulation.support import (
+    count_sent_messages,
+    read_tally,
+    request_checkpoint,
+    start_peers,
+)
 
 PHONE_COUNT, QUORUM, EARLY_VOTE_COUNT = 1_000, 606, 400
 
@@ -38,6 +44,10 @@ def lose_zone(is_listed):
     return fleet, [server for server in fleet.servers if server not in zone]
 
 
+def count_rebuild_requests(counts):
+    return counts[RestoreRequest] + counts[FragmentsRequest] + counts[FragmentBatchRequest]
+
+
 def finish_round(fleet, servers):
     fleet.submit_votes(fleet.phones[EARLY_VOTE_COUNT:QUORUM], 1, servers)
     assert len(fleet.wait_for_decision(1).counted) == QUORUM
@@ -52,9 +62,45 @@ def test_lost_slices_cost_less_than_one_request_for_each_vote(is_listed):
 
     finish_round(fleet, servers)
 
-    request_count = counts[RestoreRequest] + counts[FragmentsRequest] + counts[FragmentBatchRequest]
-    assert request_count < EARLY_VOTE_COUNT
+    assert count_rebuild_requests(counts) < EARLY_VOTE_COUNT
     assert fleet.simulation.count_marks()[Mark.VOTE_BATCH_REBUILT]
+
+
+def test_holder_with_a_new_disk_rebuilds_its_slice_in_batches():
+    fleet = Fleet(9, PHONE_COUNT)
+    fleet.submit_votes(fleet.phones[:EARLY_VOTE_COUNT], 1)
+    holder = fleet.simulation.chain.epoch.layout.cells[0].holders[0]
+    fleet.simulation.stop_peers([holder])
+    fleet.simulation.wipe_peer(holder)
+    counts = count_sent_messages(fleet.simulation)
+    start_peers(fleet.simulation, [holder])
+
+    finish_round(fleet, fleet.servers)
+
+    assert count_rebuild_requests(counts) < EARLY_VOTE_COUNT
+    assert fleet.simulation.count_marks()[Mark.VOTE_BATCH_REBUILT]
+
+
+@pytest.mark.xfail(strict=True, reason="folds: a running sum is only in its executor's memory")
+def test_lost_server_causes_no_recount_of_the_slices_of_other_servers(monkeypatch):
+    fleet, read_votes = Fleet(9, PHONE_COUNT), []
+    for phones in (fleet.phones[:300], fleet.phones[300:EARLY_VOTE_COUNT]):
+        fleet.submit_votes(phones, 1)
+        request_checkpoint(fleet.simulation)
+        fleet.advance_time(30)
+    lost_server = fleet.simulation.chain.epoch.layout.cells[0].holders[-1]  # it has only parity
+    read_slices = SliceCounter._read_uncounted_slices
+
+    def record_slices(counter, votes):
+        read_votes.extend(votes)
+        return read_slices(counter, votes)
+
+    monkeypatch.setattr(SliceCounter, "_read_uncounted_slices", record_slices)
+    fleet.simulation.stop_peers([lost_server])
+
+    finish_round(fleet, [server for server in fleet.servers if server != lost_server])
+
+    assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in read_votes) == 0
 
 
 def test_requests_without_an_answer_are_for_a_bounded_number_of_votes(monkeypatch):
