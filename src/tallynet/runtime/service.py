@@ -24,6 +24,7 @@ from tallynet.runtime.driver import WRITE_RETRY_SECONDS, AbandonedChainError, Dr
 from tallynet.runtime.gateway.service import serve_gateway
 from tallynet.runtime.listen_options import ListenOptions
 from tallynet.runtime.logs import configure_logging, log_exception, log_info, log_warning
+from tallynet.runtime.process import raise_malloc_thresholds
 from tallynet.runtime.signals import was_interrupted
 from tallynet.runtime.state_directory import open_storage, reset_database
 from tallynet.runtime.storage import Storage
@@ -47,6 +48,7 @@ def serve_peer(
         raise OperatorError(f"--gateway-listen is given, but the peer of {path} is no gateway")
     configure_logging(directory.config.member.index)
     raise_descriptor_limit(FILE_DESCRIPTOR_COUNT)
+    raise_malloc_thresholds()
     gc.freeze()  # modules and the genesis live until the end; collections need not traverse them
     with lock_peer_directory(path):
         try:
