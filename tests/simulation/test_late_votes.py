@@ -123,6 +123,27 @@ def test_delegate_sends_the_share_of_a_silent_partner(rank):
     assert len(simulation.wait_for_round(2, TIMEOUT_SECONDS).counted) == PEER_COUNT
 
 
+@pytest.mark.parametrize(("probe_count", "is_delayed"), [(2_000, False), (16_000, True)])
+def test_second_copy_follows_an_upload_that_exceeds_the_initial_window(probe_count, is_delayed):
+    members = [build_member(index, 5_000) for index in range(VOTER)]
+    members.append(build_member(VOTER, 1_000, accepts_inbound=False))
+    simulation = start_network(members, FIXED_RATES, probe_count=probe_count, class_count=300)
+    for peer, client in simulation.clients.items():
+        client.set_vector(1, np.random.default_rng(peer).integers(300, size=probe_count))
+    await_last_vote(simulation)
+    times = []
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: times.extend(
+            simulation.scheduler.now for item in frame if type(item) is Upload
+        )
+    )
+
+    (_, upload), _ = list_uploads(submit_last_vote(simulation))
+
+    upload_seconds = 8 * upload.byte_count / 1_000_000
+    assert times[1] - times[0] == pytest.approx(upload_seconds * is_delayed, rel=0.2)
+
+
 def test_vote_counts_if_both_delegates_are_silent():
     simulation = start_second_round()
     simulation.cut_off_peers(await_last_vote(simulation))

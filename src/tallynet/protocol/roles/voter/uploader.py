@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -31,6 +32,7 @@ from tallynet.protocol.placement.placement import (
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.roles.voter.late_delegates import LateDelegates
 from tallynet.protocol.services.dispersal.disperser import Disperser
+from tallynet.protocol.services.dispersal.fragment_sender import INITIAL_WINDOW_BYTES
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
@@ -197,19 +199,27 @@ class Uploader:
         is_shared = not self._upload_count and len(pair) == 2 and delegate == pair[0]
         if is_shared and seconds < self._detector.hedge_timeout_seconds:
             copy = self._encode_upload(pair[1], full_upload, vector)
+            # The copy would overtake the bytes that TCP sends only after a round trip.
+            copy_time = self._clock.now + seconds * (upload.byte_count > INITIAL_WINDOW_BYTES)
             seconds = estimate_upload_seconds(self._member, copy.byte_count)
             lead = round(1000 * min(seconds, self._timing.job_timeout_seconds))
             self._outbox.send_message(
                 delegate, replace(upload, split=DispersalSplit(pair[1], True, lead))
             )
-            self._outbox.send_message(
-                pair[1], replace(copy, split=DispersalSplit(delegate, False, lead))
-            )
+            copy = replace(copy, split=DispersalSplit(delegate, False, lead))
+            self._send_copy(pair[1], copy, copy_time)
         else:
             self._outbox.send_message(delegate, upload)
         for peer in pair:
             self._outbox.send_trailer(peer)
         return upload
+
+    def _send_copy(self, partner: int, copy: Upload, time: float) -> None:
+        if self._clock.now < time:
+            self._clock.call_at(time, partial(self._send_copy, partner, copy, time))
+        else:
+            self._outbox.send_message(partner, copy)
+            self._outbox.send_trailer(partner)
 
     def _encode_upload(self, delegate: int, upload: Upload, vector: Vector | None) -> Upload:
         if delegate == self._index or vector is None or not uses_bases(self._member, self._cell):
