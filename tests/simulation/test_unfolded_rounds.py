@@ -2,6 +2,8 @@
 
 import pytest
 
+from tallynet.protocol.environment.timing import DEFAULT_TIMING
+from tallynet.protocol.messages.history import FreshnessRequest
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
@@ -12,6 +14,7 @@ from tests.simulation.support import (
     get_status,
     list_running_peers,
     run_round,
+    start_network,
     start_peers,
     synchronize_unix_clocks,
 )
@@ -220,3 +223,24 @@ def test_restarts_in_earlier_rounds_do_not_delay_a_renewal():
         simulation.wipe_peer(absent)
         start_peers(simulation, [absent])
         simulation.scheduler.advance_time(60)
+
+
+@pytest.mark.parametrize(("vote_count", "is_closing"), [(6, False), (PEER_COUNT - 1, True)])
+def test_restarted_holder_requests_no_renewal_while_the_round_is_closing(vote_count, is_closing):
+    members = [build_member(index, 5_000) for index in range(PEER_COUNT)]
+    simulation = start_network(members, straggler_timeout_seconds=600)
+    run_round(simulation, range(PEER_COUNT))
+    admit_votes(simulation, range(vote_count))
+    simulation.stop_peers([1])
+    start_peers(simulation, [1])
+    simulation.scheduler.advance_time(5)
+    requests = []
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: requests.extend(m for m in frame if type(m) is FreshnessRequest)
+    )
+
+    simulation.scheduler.advance_time(DEFAULT_TIMING.takeover_delay_seconds)
+
+    assert bool(requests) != is_closing
+    assert not is_closing or get_status(simulation, 1).first_missing_round is not None
+    simulation.wait_until(lambda: requests, DEFAULT_TIMING.checkpoint_delay_seconds, "the request")

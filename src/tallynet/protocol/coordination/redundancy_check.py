@@ -22,15 +22,20 @@ class RedundancyCheck:
         layout = self._epoch.layout
         if self._index in layout.fleet_rule.servers and lacks_redundancy(layout, self._index):
             return self._first_retained_round
-        is_incomplete = self._has_unstored_recovery() or self.needs_renewal()
+        is_incomplete = self._has_unstored_recovery() or self.needs_renewal(may_yield=False)
         return self._epoch.round_number if is_incomplete else None
 
-    def needs_renewal(self) -> bool:
-        """Return whether this is one of `ReturnedServers`. Its requests cause their polls."""
+    def needs_renewal(self, may_yield: bool = True) -> bool:
+        """Return whether this is one of `ReturnedServers`. Its requests cause their polls.
+
+        With `may_yield`, a holder that only lacks fragments waits while the round is closing.
+        """
         layout, status = self._epoch.layout, self._freshness.get_acceptor_status(self._epoch.height)
         if status is AcceptorStatus.WIPED:
             return self._index in layout.fleet_rule.servers
-        return self._index in find_required_servers(layout) or self._repair.is_renewal_due
+        return self._index in find_required_servers(layout) or (
+            self._repair.is_renewal_due and (not may_yield or self._repair.check_renewal_gate())
+        )
 
     def _has_unstored_recovery(self) -> bool:
         """Return whether an acknowledged vote of a released cell may be in no stored sum."""

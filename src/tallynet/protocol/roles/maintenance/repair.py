@@ -11,6 +11,7 @@ from collections.abc import Callable
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.transfer_gate import RoundPhase
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -91,6 +92,10 @@ class Repair:
         rounds.update(self._sum_repair.list_lost_rounds(), self._blobs.list_lost_rounds())
         retained = range(history.first_retained_round, history.last_final_round + 1)
         return label_rounds, sorted(number for number in rounds if number in retained)
+
+    def check_renewal_gate(self) -> bool:
+        """A request for a renewal polls the whole fleet, which delays a round that is closing."""
+        return self._blobs.gate.check_gate(RoundPhase.CLOSING)
 
     def find_missing_round(self) -> int | None:
         """Return the first round of which this peer may lack its share, or that awaits a fold."""
