@@ -50,6 +50,7 @@ class Authorizer:
         self.chain = chain
         self._get_epoch = get_epoch
         self._is_signed = lru_cache(maxsize=8)(Keyring.is_authorized)
+        self.get_own_cell = lru_cache(maxsize=1)(lambda layout: layout.get_cell(index))
 
     def is_authorized(self, sender: int, message: Message) -> bool:
         """A `TallyMessage` is judged at its subject height, and any other at this peer's height."""
@@ -129,11 +130,11 @@ class Sender:
         return self.index in self._layout.iterate_proposers(self._epoch.height)
 
     def is_cell_voter(self, _: Message) -> bool:
-        cell = self._layout.get_cell(self._authorizer.index)
+        cell = self._authorizer.get_own_cell(self._layout)
         return cell is not None and self.index in cell.voters
 
     def is_cell_holder(self, _: Message) -> bool:
-        cell = self._layout.get_cell(self._authorizer.index)
+        cell = self._authorizer.get_own_cell(self._layout)
         return cell is not None and self.index in cell.rule.members
 
     def is_cell_leader(self, message: Message) -> bool:

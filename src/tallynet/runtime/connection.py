@@ -121,6 +121,7 @@ class Connection(asyncio.Protocol):
         self._max_record_bytes = MAX_HANDSHAKE_RECORD_BYTES
         self._buffer = b""
         self._written_bytes = self._received_bytes = 0
+        self._delivered_bytes = 0  # as of the last count
         self._is_timeout_extended = False
         self._in_transit = FramesInTransit()
         self._progress_bytes = 0
@@ -151,6 +152,11 @@ class Connection(asyncio.Protocol):
         if not self._in_transit.contains_frame(frame, self._count_delivered_bytes):
             self._write_bytes(self._cipher.encrypt_frame(frame))
             self._in_transit.add_frame(frame, self._written_bytes)
+
+    @property
+    def is_known_delivered(self) -> bool:
+        """Whether the remote host has acknowledged every byte. It needs no system call."""
+        return self._delivered_bytes == self._written_bytes
 
     def get_queued_bytes(self) -> int:
         return self._stream.get_write_buffer_size()
@@ -348,7 +354,10 @@ class Connection(asyncio.Protocol):
             self._stream.write(data)
 
     def _count_delivered_bytes(self) -> int:
-        return self._written_bytes - self.get_queued_bytes() - count_kernel_bytes(self._stream)
+        if not self.is_known_delivered:
+            pending_bytes = self.get_queued_bytes() + count_kernel_bytes(self._stream)
+            self._delivered_bytes = self._written_bytes - pending_bytes
+        return self._delivered_bytes
 
     def _has_partial_frame(self) -> bool:
         if self._has_ended or self._cipher is None:

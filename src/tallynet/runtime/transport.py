@@ -389,7 +389,7 @@ class Transport:
         """After a partition, a dial succeeds within a second, and TCP's backoff takes up to 6."""
         if (
             link.established
-            and not self._transfers.is_congested
+            and not (self._transfers.is_congested or link.established[0].is_known_delivered)
             and link.established[0].read_tcp_state().timeout_count > STALLED_TIMEOUT_COUNT
             and self._find_dialable_member(link.peer) is not None
         ):

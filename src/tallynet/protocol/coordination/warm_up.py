@@ -1,5 +1,7 @@
 """Prepares the roles and connections of an attempt after the last decision's labels have spread."""
 
+from functools import lru_cache, partial
+
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.placement.layout import Cell
@@ -42,6 +44,7 @@ class WarmUp:
         self._router = router
         self._proposer = proposer
         self._standby_parents = self._epoch.layout.list_standby_parents(self._index)
+        self._list_leaders = lru_cache(1)(partial(cell.list_connected_leaders, self._epoch.height))
         self._connections = OutboundConnections(services.environment, services.detector)
         delay = max(
             services.environment.identity.timing.warm_up_delay_seconds, 2 * delivery_seconds
@@ -64,7 +67,7 @@ class WarmUp:
 
     def _ensure_connections(self, absent: PeerSet) -> None:
         """Leaders wait for a voter that they reach, and the standby parent brings the result."""
-        leaders = self._cell.list_connected_leaders(self._epoch.height, absent)
+        leaders = self._list_leaders(absent)
         self._leases.check_timeouts(leaders, is_vote_admitted=self._voter.state == "admitted")
         if self._voter.state != "admitted":
             self._connections.ensure_leader_connections(leaders)

@@ -53,6 +53,8 @@ class FreshnessRequests:
         request.incarnations = message.incarnations
 
     def discard_expired(self) -> None:
+        if not self._requests:
+            return
         now = self._clock.now
         self._requests = {key: item for key, item in self._requests.items() if now < item.expiry}
         self._counts = Counter(sender for sender, _ in self._requests)

@@ -211,10 +211,10 @@ class SliceStandby:
     def _update_gap_times(
         self, slice_index: int, assignment: _Assignment, votes: Iterable[VoteKey]
     ) -> dict[VoteKey, float]:
+        # A standby lacks every vote of a burst, and examines all of them in each check.
+        stored, times, now = self._store.fragments, assignment.gap_times, self._clock.now
         return {
-            vote: assignment.gap_times.get(vote, self._clock.now)
-            for vote in votes
-            if not self._store.has_fragment(*vote, slice_index)
+            vote: times.get(vote, now) for vote in votes if slice_index not in stored.get(vote, ())
         }
 
     def _fill_gaps(self, slice_index: int, assignment: _Assignment) -> None:
