@@ -131,6 +131,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Damage, lost commits and read errors](decisions/storage-faults.md)
 - [Storage](decisions/storage.md)
 - [The encoding of stored tallies](decisions/stored-encoding.md)
+- [Regression cases store their fault schedule](decisions/stored-fault-schedules.md)
 - [Streaming the counts, and counting while the close commits](decisions/streamed-counts.md)
 - [All votes at once, on shared cores](decisions/stretched-bursts.md)
 - [Encoding of partial tallies](decisions/tally-encoding.md)
