@@ -36,6 +36,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Phones expire by the reports of a quorum of the gateways](decisions/expiry.md)
 - [Failure detection and retransmission](decisions/failure-detection.md)
 - [The round at the bare server's time](decisions/fast-round.md)
+- [Fleets with few servers](decisions/few-servers.md)
 - [Tests that failed at random](decisions/flaky-tests.md)
 - [Adding the batches of a round, and storing the sum](decisions/folds.md)
 - [Learners convert their labels at a task change](decisions/following-tasks.md)

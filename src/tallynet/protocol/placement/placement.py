@@ -134,6 +134,7 @@ class Placement:
         self.ring_ordinals: Indices = peers[is_holder[peers]]  # in the order of their hashes
         # The relay tree has no more inner nodes than there are holders.
         minimum_fanout = max(settings.relay_fanout, -(-len(peers) // len(holders)))
+        self.has_few_servers = minimum_fanout > settings.relay_fanout
         self.relay_fanout = _select_fanout(minimum_fanout, uplink_bits[ranked])
         self.relay_count = (len(peers) - 1) // self.relay_fanout
         # The servers of a large fleet of phones all work, although they relay to few peers.

@@ -35,7 +35,7 @@ def plan_relay_tree(
     node_count, worker_count = len(placement.registry.acceptors), placement.worker_count
     count = min(placement.relay_count, (node_count - 1) // settings.relay_fanout)
     max_top_count = min(placement.relay_fanout, MAX_ROOT_FANOUT_FACTOR * settings.relay_fanout)
-    if count and node_count > settings.relay_fanout * len(owners):
+    if count and placement.has_few_servers:
         # The servers' uplinks limit the delivery. So all holders relay, except for the leaders and
         # those with too small a share.
         is_idle = node_count * planned < MIN_CHILD_COUNT * planned.sum()

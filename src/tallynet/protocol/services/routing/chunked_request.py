@@ -64,6 +64,10 @@ class ChunkedRequest:
     def is_complete(self) -> bool:
         return len(self.tail) == self.tail_count
 
+    @property
+    def head_bytes(self) -> int:
+        return sum(map(len, self.head.entries)) if isinstance(self.head, Accept) else 0
+
     def count_full_chunks(self, chunk_bytes: int) -> int:
         """Return what `tail_count` would be, to within one, without chunks below `chunk_bytes`."""
         if not (self.tail_count and isinstance(self.head, Accept)):

@@ -38,6 +38,7 @@ from tallynet.protocol.services.routing.chunked_request import (
     compute_chunk_wait,
     select_chunk_bytes,
 )
+from tallynet.protocol.services.routing.proposal_sender import ProposalSender
 from tallynet.protocol.services.routing.relay_replies import RelayReplies
 from tallynet.protocol.services.routing.relay_servers import RelayServers
 
@@ -69,6 +70,7 @@ class Relay:
         self._build_evidence = build_evidence
         self._servers = RelayServers(environment, detector, epoch, is_released_holder)
         self._replies = RelayReplies(environment, epoch)
+        self._sender = ProposalSender(environment, epoch)
         self._fetcher = ChunkFetcher(environment, detector, epoch)
         self._broadcasts: dict[int, Broadcast] = {}  # the newest, by node
         self._fallback_count = 0  # of the broadcasts that this peer starts
@@ -153,6 +155,7 @@ class Relay:
 
     def end_broadcasts(self) -> None:
         """The height is decided, or another attempt continues it with another acceptor."""
+        self._sender.flush_parts()
         for broadcast in self._broadcasts.values():
             broadcast.is_ended = True
 
@@ -471,7 +474,7 @@ class Relay:
                     fallback_count=broadcast.fallback_count,
                     is_redirected=child in broadcast.redirected_nodes,
                 )
-                self._outbox.send_message(server, message)
+                self._sender.send_part(broadcast, server, message)
                 transfers.append((child, server, is_repeated))
         for child, server, is_repeated in transfers:  # a request would wait behind these chunks
             self._send_chunks(broadcast, child, server, broadcast.chunk_counts[child], is_repeated)
@@ -489,10 +492,7 @@ class Relay:
         sent_counts[key] = len(broadcast.chunks.tail)
         for index, data in enumerate(broadcast.chunks.tail[start:], start):
             chunk = RelayChunk(self._height, child, broadcast.ballot, index, data)
-            self._outbox.send_message(server, chunk)
-        has_subtree = broadcast.is_accept and self._layout.tree.get_child_nodes(child)
-        if has_subtree and broadcast.chunks.is_complete:
-            self._outbox.send_trailer(server)
+            self._sender.send_part(broadcast, server, chunk)
 
     def _merge_reply(
         self, broadcast: Broadcast, node: int, reply: Reply, is_complete: bool
