@@ -7,9 +7,19 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
-# The positions of fields in the MessagePack arrays of docs/formats.md.
-_ROUND, _OUTCOME, _JOINS, _REMOVALS, _PROPOSED_MS, _ORDERS = 2, 4, 6, 7, 10, 14
-_NEEDS_CONFIRMATIONS, _STORED, _VERDICTS, _LOST_ROUNDS, _PHONES = 19, 20, 23, 24, 25
+# The positions of fields in the MessagePack arrays of a decision, a member and a key order.
+DECISION_FIELDS = {
+    "round_number": 2,
+    "outcome": 4,
+    "joins": 6,
+    "removals": 7,
+    "proposed_unix_ms": 10,
+    "key_orders": 14,
+    "stored": 20,
+    "order_verdicts": 22,
+    "lost_rounds": 23,
+    "phones": 24,
+}
 _IS_INTERMITTENT, _ORDER_CHANGES = 9, 7
 _PUBLIC_KEY_BYTES = 65
 
@@ -26,7 +36,6 @@ class Decision:
     round_number: int
     outcome: Outcome
     proposed_time: float
-    needs_confirmations: bool
     participants: set[int]
     registered: frozenset[int]  # before this decision, as are the acceptors
     acceptors: frozenset[int]
@@ -65,36 +74,36 @@ class Chain:
         )
 
     def add_decision(self, content: bytes) -> None:
-        fields = msgspec.msgpack.decode(content)
-        outcome, number = Outcome(fields[_OUTCOME][0]), fields[_ROUND]
-        registrations, expired, batch = fields[_PHONES] or ({}, b"", None)
-        joined = {member[0] for member in fields[_JOINS]} | registrations.keys()
+        values = msgspec.msgpack.decode(content)
+        fields = {name: values[index] for name, index in DECISION_FIELDS.items()}
+        outcome, number = Outcome(fields["outcome"][0]), fields["round_number"]
+        registrations, expired, batch = fields["phones"] or ({}, b"", None)
+        joined = {member[0] for member in fields["joins"]} | registrations.keys()
         if batch:
             joined |= set(range(batch[0], batch[0] + len(batch[1]) // _PUBLIC_KEY_BYTES))
         decision = Decision(
             number,
             outcome,
-            fields[_PROPOSED_MS] / 1000,
-            fields[_NEEDS_CONFIRMATIONS],
-            _decode_peers(fields[_OUTCOME][1]) if outcome is Outcome.FINAL else set(),
+            fields["proposed_unix_ms"] / 1000,
+            _decode_peers(fields["outcome"][1]) if outcome is Outcome.FINAL else set(),
             self.registered,
             self.acceptors,
             joined,
-            {removal[0] for removal in fields[_REMOVALS]},
+            {removal[0] for removal in fields["removals"]},
             _decode_peers(expired),
-            len(fields[_STORED]),
-            fields[_LOST_ROUNDS],
+            len(fields["stored"]),
+            fields["lost_rounds"],
         )
         self.decisions.append(decision)
         if outcome is Outcome.FINAL:
             self.finals[number] = decision
         self.registered = (self.registered | joined) - decision.removed - decision.expired
-        self.acceptors = (self.acceptors | _select_acceptors(fields[_JOINS])) - decision.removed
-        for order in (order for order in fields[_ORDERS] if order[1] == "configure"):
+        self.acceptors = (self.acceptors | _select_acceptors(fields["joins"])) - decision.removed
+        for order in (order for order in fields["key_orders"] if order[1] == "configure"):
             changes = msgspec.msgpack.decode(order[_ORDER_CHANGES])
             self.orders[order[0]] = Order(order[0], changes, number)
-        if fields[_VERDICTS]:
-            applied, refused, *_ = msgspec.msgpack.decode(fields[_VERDICTS])
+        if fields["order_verdicts"]:
+            applied, refused, *_ = msgspec.msgpack.decode(fields["order_verdicts"])
             for order in map(self.orders.__getitem__, (*applied, *refused)):
                 order.state, order.judged_round = "refused", number
                 if order.sequence in applied:

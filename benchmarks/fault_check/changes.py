@@ -23,13 +23,13 @@ class Operator:
         self,
         fleet: Fleet,
         sessions: list[aiohttp.ClientSession],
-        start_task: Callable[[Coroutine], object],
+        start_task: Callable[[Coroutine], asyncio.Task],
     ) -> None:
         self._fleet, self._sessions, self._start_task = fleet, sessions, start_task
         self._random, self._serials = fleet.create_random("operator"), itertools.count(1)
         self._directory = fleet.cluster_directory
         self._spare_servers = list(fleet.scenario.spare_servers)
-        self._old_peers = list(range(fleet.scenario.peer_count))  # with this release
+        self._restarts: asyncio.Task | None = None
         self._removals: dict[int, Path] = {}
         self._tasks: list[tuple[Path, int, int]] = []
         self.phones: list[int] = []
@@ -41,8 +41,10 @@ class Operator:
         for name in itertools.cycle(self._random.sample(names, len(names))):
             await asyncio.sleep(self._random.uniform(0, 2 * MEAN_INTERVAL_SECONDS))
             if self.is_stopping:
-                return
+                break
             await getattr(self, name)()
+        if self._restarts:
+            await self._restarts
 
     async def finish_removals(self) -> None:
         while self._list_pending_removals():
@@ -83,22 +85,12 @@ class Operator:
         await self._run_order("gateway publish")
 
     async def upgrade(self) -> None:
-        """Restart each always-on peer with the next release; then raise the cluster version."""
-        fleet = self._fleet
-        for peer in list(self._old_peers):
-            if peer not in fleet.scenario.running_phones:
-                fleet.set_release(peer, NEXT_RELEASE)
-            if peer not in fleet.list_acceptors():
-                self._old_peers.remove(peer)
-                continue
-            async with fleet.maintenance_lock, fleet.hold_peers([peer]) as held:
-                if held:
-                    await fleet.stop_peers(held, signal.SIGTERM)
-                    await fleet.start_peers(held)
-                    self._old_peers.remove(peer)
-        orders = [o for o in fleet.chain.orders.values() if "cluster_version" in o.changes]
-        if not self._old_peers and all(order.state == "refused" for order in orders):
-            order = ["cluster_version", fleet.chain.first_settings["cluster_version"] + 1]
+        """Begin the restarts with the next release; after them, raise the cluster version."""
+        chain = self._fleet.chain
+        self._restarts = self._restarts or self._start_task(self._restart_with_next_release())
+        orders = [order for order in chain.orders.values() if "cluster_version" in order.changes]
+        if self._restarts.done() and all(order.state == "refused" for order in orders):
+            order = ["cluster_version", chain.first_settings["cluster_version"] + 1]
             await self._run_order("cluster upgrade", release=NEXT_RELEASE, order=order)
 
     async def replace_server(self) -> None:
@@ -137,6 +129,18 @@ class Operator:
             await self._submit_removals()
         elif phones := sorted(self._fleet.chain.registered.intersection(self.phones)):
             await self._remove_peer(self._random.choice(phones))
+
+    async def _restart_with_next_release(self) -> None:
+        fleet = self._fleet
+        old_peers = sorted(fleet.volumes.keys() - set(fleet.scenario.running_phones))
+        while old_peers:
+            fleet.set_release(peer := old_peers.pop(0), NEXT_RELEASE)
+            if peer in fleet.started_peers:
+                async with fleet.maintenance_lock, fleet.hold_peers([peer]) as held:
+                    await fleet.stop_peers(held, signal.SIGTERM, spares_workers=True)
+                    await fleet.start_peers(held)
+                old_peers += [] if held else [peer]
+                await asyncio.sleep(1)
 
     def _start_phone(self, phone: Phone, voter: int, ticket: bytes = b"") -> None:
         self.phones.append(voter)

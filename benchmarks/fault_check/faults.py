@@ -77,7 +77,7 @@ class FaultSchedule:
         read_counter = random.choice(
             [
                 lambda: len(fleet.chain.decisions),
-                lambda: max(fleet.acknowledgement_times.values(), default=0),
+                lambda: fleet.acknowledgement_count,
                 lambda: fleet.command_count,
                 lambda: 0,
             ]
@@ -142,7 +142,7 @@ class FaultSchedule:
 
     async def _kill_peers(self, candidates: Iterable[int], seconds: float | None = None) -> None:
         async with self._fleet.hold_peers(candidates) as peers:
-            await self._fleet.stop_peers(peers)
+            await self._fleet.stop_peers(peers, spares_workers=True)
             await self._sleep_for_fault(seconds)
             await self._fleet.start_peers(peers)
 

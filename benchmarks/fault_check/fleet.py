@@ -10,7 +10,7 @@ import os
 import signal
 import subprocess
 import sys
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -113,7 +113,10 @@ class Fleet:
         self.last_final_round = 0
         self.last_read_round = 0  # whose tally has been read
         self.last_permitted_round = math.inf  # for votes
-        self.acknowledgement_times: dict[int, float] = defaultdict(float)  # the last, by voter
+        self.acknowledgement_count = 0
+        # From `priority_round` on, these vote before all others, until each is acknowledged.
+        self.priority_voters: set[int] = set()
+        self.priority_round = math.inf
         self.disk_fault_counts: Counter[int] = Counter()
         self.command_count = 0
         self.is_calm = False  # the faults have ended, and no phone is absent for long
@@ -146,7 +149,14 @@ class Fleet:
         running = [p.index for p in processes if p.listening.is_set() and not p.pause_count]
         return random.choice(running or peers)
 
-    def may_vote(self, round_number: int) -> bool:
+    def add_acknowledgement(self, round_number: int, voter: int) -> None:
+        self.acknowledgement_count += 1
+        if round_number >= self.priority_round:
+            self.priority_voters.discard(voter)
+
+    def may_vote(self, round_number: int, voter: int) -> bool:
+        if round_number >= self.priority_round and self.priority_voters:
+            return voter in self.priority_voters
         limit = min(self.last_permitted_round, self.last_read_round + MAX_UNREAD_ROUND_COUNT)
         return round_number <= limit
 
@@ -162,9 +172,14 @@ class Fleet:
         self.started_peers.update(peers)
         await self.processes.start_peers(peers)
 
-    async def stop_peers(self, peers: Collection[int], number: int = signal.SIGKILL) -> None:
-        for peer in peers:
-            self.processes.kill_process(self.processes.peers[peer], number)
+    async def stop_peers(
+        self, peers: Collection[int], number: int = signal.SIGKILL, spares_workers: bool = False
+    ) -> None:
+        """A power loss also ends a gateway's workers, which are in the peer's process group."""
+        for process in map(self.processes.peers.__getitem__, peers):
+            self.processes.kill_process(process, number)
+            if process.pid and not spares_workers:
+                os.killpg(process.pid, number)
         self.recorder.mark_fault("begin", "down", peers)
         for peer in peers:
             await self.processes.wait_for_exit(self.processes.peers[peer])
@@ -211,7 +226,13 @@ class Fleet:
         process = await asyncio.create_subprocess_exec(
             *map(str, command), stdout=subprocess.PIPE, stderr=subprocess.STDOUT
         )
-        output, _ = await process.communicate()
+        try:
+            output, _ = await process.communicate()
+        except asyncio.CancelledError:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.communicate()
+            raise
         self.recorder.add_event(
             "command",
             name=" ".join(map(str, arguments[:2])),

@@ -86,7 +86,7 @@ class PeerClient:
             await asyncio.sleep(random.uniform(0, fleet.scenario.voting_seconds))
         elif fleet.disk_fault_counts[peer] and random.random() < 0.5:
             self._variants[number] = REPLACEMENT
-        while not fleet.may_vote(number):
+        while not fleet.may_vote(number, peer):
             await asyncio.sleep(0.1)
         while (reply := await self._send_request("settings", number, round=number)).status != 200:
             await asyncio.sleep(RETRY_SECONDS)
@@ -97,7 +97,7 @@ class PeerClient:
         if random.random() < EXTRA_REQUEST_RATE:
             other_task = task._replace(task_digest="other")
             await self._put_vote(number, other_task, CONFLICTING, "vote_with_wrong_task")
-        if random.random() < EXTRA_REQUEST_RATE and fleet.may_vote(number + 1):
+        if random.random() < EXTRA_REQUEST_RATE and fleet.may_vote(number + 1, peer):
             await self._put_vote(number + 1, task, PREMATURE, timeout=0)
         variant = self._variants.setdefault(number, SCHEDULED)
         while True:
@@ -106,7 +106,7 @@ class PeerClient:
                 await asyncio.sleep(RETRY_SECONDS)
             elif reply.status == 200:
                 self._acknowledged[number] = task, variant
-                fleet.acknowledgement_times[peer] = fleet.recorder.get_time()
+                fleet.add_acknowledgement(number, peer)
                 if random.random() < EXTRA_REQUEST_RATE:
                     await self._put_vote(number, task, CONFLICTING, timeout=0)
                 # Only the client can repeat a vote whose attempt is aborted without its labels.

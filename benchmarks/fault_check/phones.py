@@ -79,7 +79,9 @@ class Phone:
                 if is_absent
                 else random.uniform(0, 2 * mean_seconds)
             )
-            self._session, self._url = random.choice(self._sessions), random.choice(self._list.urls)
+            ratio, urls = self._fleet.scenario.gateway_weight_ratio, self._list.urls
+            (self._url,) = random.choices(urls, [ratio**index for index in range(len(urls))])
+            self._session = random.choice(self._sessions)
             try:
                 if ticket and self._needs_enrollment:
                     await self._enroll(ticket)
@@ -149,7 +151,7 @@ class Phone:
         self._confirmed_round = max(self._confirmed_round, result["round"])
 
     async def _vote_in_round(self, number: int, attempt: int) -> None:
-        if not self._fleet.may_vote(number):
+        if not self._fleet.may_vote(number, self._voter):
             return
         if self._voted_round != number:
             self._voted_round, self._receipt_attempt, self._variant = number, 0, SCHEDULED
@@ -160,7 +162,7 @@ class Phone:
             self._receipt_attempt, self._variant = 0, REPLACEMENT
         if self._receipt_attempt < attempt:
             self._receipt_attempt = await self._send_vote(self._task, self._variant)
-            self._fleet.acknowledgement_times[self._voter] = self._fleet.recorder.get_time()
+            self._fleet.add_acknowledgement(number, self._voter)
 
     async def _send_vote(self, task: Task, variant: int) -> int:
         """Return the attempt of the receipt."""

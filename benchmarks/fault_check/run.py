@@ -81,22 +81,17 @@ class Run:
         await wait_for_round(fleet)
 
     async def _wait_for_voters(self, operator: Operator) -> None:
-        """After the faults, each voter gets an acknowledgement, also if it has expired."""
-        fleet, scenario, start_time = (
-            self._fleet,
-            self._fleet.scenario,
-            self._fleet.recorder.get_time(),
-        )
+        """After the faults, each voter gets an acknowledgement, also if it has expired.
 
-        def are_voters_served() -> bool:
-            peers = fleet.list_members()
-            peers = [p for p in peers if scenario.has_voting_servers or not scenario.is_server(p)]
-            times = fleet.acknowledgement_times
-            return all(times[voter] > start_time for voter in (*peers, *operator.phones))
-
-        fleet.is_calm = True
+        A round may close at its quorum, so those that have one wait for the others.
+        """
+        fleet, scenario = self._fleet, self._fleet.scenario
+        peers = fleet.list_members()
+        peers = [p for p in peers if scenario.has_voting_servers or not scenario.is_server(p)]
+        fleet.priority_voters, fleet.is_calm = {*peers, *operator.phones}, True
+        fleet.priority_round = fleet.last_final_round + 2
         seconds = PROGRESS_TIMEOUT_SECONDS + ABSENCE_SECONDS[1]
-        await fleet.wait_until("acknowledgements", are_voters_served, seconds)
+        await fleet.wait_until("acknowledgements", lambda: not fleet.priority_voters, seconds)
 
     async def _audit_rounds(self) -> None:
         """Read all rounds after the erasure and a power loss of all; then without 30% of them."""
@@ -166,9 +161,6 @@ def record_history(options: argparse.Namespace) -> None:
     entries = create_network(scenario, seed, directory)
     processes = Processes("", directory, entries, (), recorder)
     prefix = ["eatmydata"] * options.without_fsync
-    if scenario.peer_core_count:
-        cores = sorted(os.sched_getaffinity(0))[-scenario.peer_core_count :]
-        prefix += ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
     async def run_fleet(network: EmulatedNetwork) -> None:
         async with open_client(recorder, entries) as client, asyncio.TaskGroup() as group:

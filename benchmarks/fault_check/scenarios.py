@@ -11,7 +11,13 @@ COMMON_FAULTS = (*PROCESS_FAULTS, *LINK_FAULTS, *DISK_FAULTS, "full_disk")
 CELL_FAULTS = (*COMMON_FAULTS, *["break_cell"] * 4)
 POWER_FAULTS = ("power_loss", "power_loss_of_all", "power_loss_of_all", "full_disk")
 
-COMMON_CHANGES = ("set_settings", "set_settings", "publish_task", "replace_server", "upgrade")
+COMMON_CHANGES = (
+    "set_settings",
+    "set_settings",
+    "publish_task",
+    "replace_server",
+    *["upgrade"] * 2,
+)
 PHONE_CHANGES = (*COMMON_CHANGES, "import_phones", "issue_ticket", "remove_phone", "publish_list")
 
 SPARE_SERVER_COUNT = 2  # they join during the run
@@ -32,7 +38,7 @@ class Scenario(Struct, frozen=True, kw_only=True):
     link_kbps: int = 50_000
     voting_seconds: float = 2.0  # over which the votes of a round are spread
     visit_interval_seconds: float = 1.5  # the mean, of a phone that is awake
-    peer_core_count: int = 0  # if set, all peers share that many cores
+    gateway_weight_ratio: float = 1.0  # each gateway gets this share of the previous one's visits
     faults: tuple[str, ...] = COMMON_FAULTS
     changes: tuple[str, ...] = COMMON_CHANGES
 
@@ -88,8 +94,8 @@ SCENARIOS = {
         has_voting_servers=False,
         phone_count=600,
         class_count=1_000,
-        visit_interval_seconds=2,
-        peer_core_count=1,
+        visit_interval_seconds=3,
+        gateway_weight_ratio=0.2,
         changes=("set_settings", "publish_task", "import_phones"),
     ),
     "peers_large": Scenario(

@@ -7,11 +7,13 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.fault_check.chain import DECISION_FIELDS
 from benchmarks.fault_check.mutations import MUTATIONS, find_violated_rules
+from tallynet.protocol.records.decision import Decision
 from tests.operations.namespaces import can_create_namespaces
 
 ROOT = Path(__file__).parents[2]
-# Of `python -m benchmarks.fault_check.run phones_cells DIRECTORY --seconds 60`, compressed with xz.
+# Of `python -m benchmarks.fault_check.run phones_cells DIRECTORY --seconds 100`, compressed.
 HISTORY = Path(__file__).with_name("fault_check_history")
 VOLUME_PROGRAM = """
 import asyncio, os, sys
@@ -48,6 +50,11 @@ async def use_volume(directory):
 enter_mount_namespace()
 asyncio.run(use_volume(Path(sys.argv[1])))
 """
+
+
+def test_checker_knows_the_positions_of_the_decision_fields():
+    positions = {name: index for index, name in enumerate(Decision.__struct_fields__)}
+    assert DECISION_FIELDS.items() <= positions.items()
 
 
 def test_recorded_history_violates_no_rule():
