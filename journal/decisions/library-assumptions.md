@@ -3,15 +3,17 @@
 - **Problem:** The tests of the gateway and of the two phone clients run with one version of each library, and only exercise what their authors thought of.
   An assumption about a default can be wrong while every test passes.
 - **Method:** A model read `runtime/gateway/`, `phone/transport.py`, the keys, the two SQLite modules and the Java transport, crypto and file classes, listed what they rely on,
-  and compared that with the library's manual, its installed source or an experiment. The versions were Python 3.11.7, OpenSSL 3.0.19, aiohttp 3.14.5, cryptography 51.0.1, SQLite 3.40.1 and OpenJDK 17.0.15.
+  and compared that with the library's manual, its installed source or an experiment. The versions were Python 3.11.7, OpenSSL 3.0.19, httptools 0.9.0, cryptography 51.0.1, SQLite 3.40.1 and OpenJDK 17.0.15.
 - **Result:** One assumption was wrong, and is fixed.
 
 | assumption | evidence | verdict |
 | --- | --- | --- |
 | `num_tickets = 0` disables session tickets. | OpenSSL's page of `SSL_CTX_set_num_tickets`; a handshake with each version | **Wrong for TLS 1.2**, which is all that Android 8 and 9 have. Those phones got a ticket under a key that lives as long as the worker. That key would have opened recorded votes long after their erasure. `OP_NO_TICKET` is now set, and a test checks both versions. |
-| `keepalive_timeout` also closes a connection that never sends a request. | aiohttp's `web_protocol.py` starts the timer in `connection_made`; a test covers it. | Holds at the minimum version of `pyproject.toml`. |
-| Headers and pipelined requests cannot fill a worker's memory. | The same file: 128 headers of 8,190 bytes, and 32 queued requests | Holds. |
-| A phone that disconnects does not cancel its request in the peer. | `handler_cancellation` is off by default. | Holds. |
+| A connection that never sends a request is closed. | `connections.py` has its own timeouts; a test covers each. | Holds. |
+| Headers and pipelined requests cannot fill a worker's memory. | httptools' `parser.pyx` joins the parts of a header without a limit, and passed one of 1 MB in an experiment. It parses all that it is fed. | **The parser bounds neither.** The frontend refuses over 32 KiB without a callback, also in a chunk's header, and feeds one record of 16 KiB at a time, only while no request waits. Tests cover both. |
+| The parser passes on every body, and refuses an ambiguous length. | Experiments with two lengths, a negative one, and `Upgrade` | It refuses those lengths. It skips the body if both `Upgrade` and `Connection: upgrade` are present, so the frontend refuses that request. |
+| `SSLObject.read(16384)` leaves no input inside OpenSSL, so an empty `MemoryBIO` means that nothing is left. | Five records in one buffer, with TLS 1.2 and 1.3: each read returned one, and `pending()` was 0. | Holds. A `close_notify` reads as empty bytes. |
+| A phone that disconnects does not cancel its request in the peer. | The channel has no message that cancels one. | Holds. |
 | A signature's bytes identify nothing, since anyone can replace s by n − s. | Every use of a voter-protocol signature in the source | Holds: certificates count signers, and compare statements. |
 | Python and Java accept the same signatures. | 13 cases through both verifiers: either s, zeros, r + n, s + n, trailing and padded bytes, a long length, raw r and s, an empty one, and two points off the curve | 12 agree. OpenJDK also accepts an r without its leading zero byte. That still needs the signer's valid r and s, so it forges nothing. |
 | `x509.DNSName` takes every host of a gateway's URL. | It raises `ValueError` for a name that is not ASCII. | Holds, because `normalize_host` refuses such a name first, with a clear error. |
