@@ -1,11 +1,14 @@
 """Which votes an abort gives up."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.records.decision import Abort, AbortCause
+from tallynet.protocol.roles.proposer import releases
 from tallynet.protocol.roles.proposer.loss_reports import Loss, LossKind
-from tallynet.protocol.roles.proposer.releases import plan_releases
+from tallynet.protocol.roles.proposer.releases import MAX_RECOVERY_COUNT, plan_releases
 from tests.protocol.ledgers import build_batch, build_history, build_set
 
 
@@ -49,3 +52,26 @@ def test_recovered_vote_is_not_abandoned_while_its_voter_is_a_stopped_holder():
     )
 
     assert not any(release.abandoned for release in abort.released)
+
+
+@pytest.mark.parametrize(
+    ("recovery_count", "expected_voters"),
+    [(MAX_RECOVERY_COUNT - 1, []), (MAX_RECOVERY_COUNT, [0]), (MAX_RECOVERY_COUNT + 1, [0, 1, 2])],
+)
+def test_corrupt_vote_is_abandoned_before_the_others_that_a_substitute_can_supply(
+    monkeypatch, recovery_count, expected_voters
+):
+    """vote-763. Only holder 4 runs, and it can have both fragments that rebuild a vote."""
+    history, holders = build_history(), build_set(*range(5))
+    cell = SimpleNamespace(voters=holders, rule=SimpleNamespace(members=holders))
+    layout = SimpleNamespace(slice_count=2, get_cell=lambda _: cell)
+    monkeypatch.setattr(history, "load_released_layout", lambda _: layout)
+    monkeypatch.setattr(releases, "_count_recoveries", lambda *_: recovery_count)
+    ledger = SimpleNamespace(
+        batches=history.epoch.ledger.batches, find_batch_voters=lambda _: build_set(0, 1, 2)
+    )
+    loss = Loss(LossKind.VOTES, build_set(0, 1, 2, 3), 2, 0, 0)
+
+    voters = releases._find_futile_voters(history, ledger, loss, reachable=build_set(4))
+
+    assert list(voters) == expected_voters

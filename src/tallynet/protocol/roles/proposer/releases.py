@@ -78,9 +78,12 @@ def _find_futile_voters(
     # Otherwise a holder that the poll misses too may have stopped since the last recovery.
     polled_count = len(silent & reachable & cell.rule.members)
     is_polled = silent <= reachable or polled_count >= layout.slice_count
-    if not is_polled and _count_recoveries(history, loss) < MAX_RECOVERY_COUNT:
+    recovery_count = _count_recoveries(history, loss)
+    if not is_polled and recovery_count < MAX_RECOVERY_COUNT:
         return NO_PEERS
-    if len(cell.rule.members - silent) >= layout.slice_count:
+    # A substitute has a second fragment. One more recovery shows whether the other votes need it.
+    fragments_per_holder = 2 if not is_polled and recovery_count == MAX_RECOVERY_COUNT else 1
+    if fragments_per_holder * len(cell.rule.members - silent) >= layout.slice_count:
         return PeerSet.from_indices([loss.voter])
     return ledger.find_batch_voters(loss.height) & cell.voters
 
