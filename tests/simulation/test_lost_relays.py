@@ -8,6 +8,7 @@ from tallynet.consensus.messages import Accept
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.round_trips import RETRANSMISSION_SECONDS
 from tallynet.protocol.messages.history import Decided, HistoryPage
+from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.messages.relay import ChunkRequest, RelayChunk, RelayRequest
 from tallynet.protocol.placement.delegation import iterate_delegates
 from tallynet.protocol.services.routing.relay import Relay
@@ -83,6 +84,26 @@ def test_peer_whose_informants_are_all_lost_asks_for_the_decision_before_its_hea
 
     simulation.wait_for_catch_up([voter], FIXED_RATES.ping_timeout_seconds)
     assert simulation.nodes[voter].process.peer.marks[Mark.DECISION_OVERDUE] == 1
+
+
+def test_peer_whose_informants_are_lost_before_the_proposal_hears_from_its_leader():
+    simulation = start_second_round()
+    informants = list_informants(simulation, voter := select_voter(simulation))
+    counts = Counter()
+    simulation.hooks.on_send.append(
+        lambda process, _, frame: counts.update(map(type, frame) if process.index == voter else ())
+    )
+    simulation.wait_until(lambda: counts[Heartbeat], TIMEOUT_SECONDS, "a heartbeat")
+    last_voter = next(peer for peer in PEERS[:40] if peer not in informants)
+    for peer in dict.fromkeys([voter, *informants, *PEERS]):  # no leader then watches `voter`
+        submit_votes(simulation, {peer} - {last_voter})
+        simulation.scheduler.advance_time(0.05)
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+    simulation.cut_off_peers(informants)
+    submit_votes(simulation, [last_voter])
+    simulation.wait_for_round(2, TIMEOUT_SECONDS)
+
+    simulation.wait_for_catch_up([voter], FIXED_RATES.ping_timeout_seconds)
 
 
 def start_large_proposal():

@@ -1,7 +1,8 @@
 """The way of the result from this peer onward: probed after the close, and used for `Decided`.
 
 Up to four peers tell each other one of a decision: its parent and its standby parent in the relay
-tree, its delegate, and its cell's leader if it is a holder. See journal/decisions/relay-tree.md.
+tree, its delegate, and its cell's leader if it is a holder. After failures, the leader also tells
+the outbound-only ones. See journal/decisions/relay-tree.md.
 """
 
 import itertools
@@ -82,6 +83,8 @@ class DecisionPath:
         peers = [*self._relay.list_downstream_peers(), *self._disperser.voters]
         if self._cell_leader.is_leading:
             peers += [*self._cell.holders, *self._cell_leader.list_waiting_voters()]
+            time = self._clock.now + self._timing.retry_delay_seconds
+            self._clock.call_at(time, self._notify_outbound_voters)
         peers = [peer for peer in peers if peer in self._epoch.registry.acceptors]
         entry = self._acceptor.find_entry(decision_hash) if self._silent_nodes else b""
         orphans, servers = self._list_orphans(entry), self._epoch.registry.servers
@@ -119,6 +122,18 @@ class DecisionPath:
             self._disperser.stop_sending()  # its fragments would only delay the labels
         self._probe_successors()
         self._check_overdue_decision()
+
+    def _notify_outbound_voters(self) -> None:
+        """No substitute can dial one whose informants were lost before the proposal reached it.
+
+        It would wait for its next heartbeat. The delay keeps the others from fetching from here.
+        """
+        suspected = self._detector.suspected
+        if self._silent_nodes or suspected:
+            excluded = suspected | self._epoch.registry.servers
+            for voter in (self._cell.voters & self._epoch.layout.reachable) - excluded:
+                if voter != self._index:
+                    self.send_decided(voter)
 
     def _list_orphans(self, entry: bytes) -> list[int]:
         layout = self._epoch.layout
