@@ -8,6 +8,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 
 - [A phone whose address changes](decisions/address-changes.md)
 - [Where a round's time goes after the stalls](decisions/after-the-stalls.md)
+- [What the table led to, and what stands in the way](decisions/after-the-table.md)
 - [Who may send what, and what a read may return](decisions/authorization.md)
 - [Keeping folds and repairs out of the round's way](decisions/background-work.md)
 - [The baseline](decisions/baseline.md)
@@ -522,3 +523,4 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-570: a wiped phone answered `already_voted` to the vector that was counted](bugs/vote-570-wiped-phone-refuses-its-counted-vector.md)
 - [vote-571: a phone refused a vector that it had sent, and the round counted it](bugs/vote-571-phone-refused-a-vector-that-it-had-sent.md)
 - [vote-701: a lost answer to a presence request leaves a running phone out](bugs/vote-701-lost-presence-answer-ends-the-lease.md)
+- [vote-763: a corrupt vote has the intact ones of its cell abandoned](bugs/vote-763-corrupt-vote-takes-its-cell-along.md)

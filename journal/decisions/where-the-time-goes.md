@@ -60,4 +60,4 @@ A *machine* is a peer process with its own emulated link. All share 32 cores and
 ## What it says
 
 Peers are idle for 82 to 90% of a steady round, and the tail is short. A path's 1.4 to 1.6 s are about a third propagation, a quarter sending, and a third CPU time or the wait for a core.
-Timers take 1%. So the coordination leaves little to gain, short of fewer hops, and what remains is to give each peer less to do.
+Timers take 1%. So the coordination leaves little to gain, short of fewer hops, and what remains is to give each peer less to do. [What followed](after-the-table.md) has the changes, and what stands in the way.
