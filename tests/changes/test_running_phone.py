@@ -1,11 +1,12 @@
 """The HTTP API of a running phone, in a network whose task or settings have changed."""
 
 import hashlib
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
-from tallynet.client import WrongTaskError
+from tallynet.client import NotFinalError, WrongTaskError
 from tallynet.cluster.manifest import load_cluster
 from tallynet.embedding import EmbeddedPeer
 from tallynet.phone import api
@@ -73,6 +74,28 @@ def test_phone_serves_the_rounds_of_another_task_after_a_return_to_the_first(fle
     open_round = phone.get_status().last_final_round + 1
     with pytest.raises(WrongTaskError, match="must have task_digest"):
         phone.submit_vote(open_round, np.ones(PROBE_COUNT, int), HANG_TIMEOUT_SECONDS)
+
+
+def test_tally_that_is_requested_before_a_switch_has_the_rows_of_the_new_task(fleet):
+    """api-710. The requests wait for a round whose task is unknown at their arrival."""
+    directories, clients = fleet
+    run_command("settings", "set", *directories, "--minimum-label-votes=1")
+    last_round = run_round(clients) + 8
+    for client in clients:
+        with pytest.raises(NotFinalError):
+            client.get_tally(last_round, PROBE_COUNT + 1, PROBE_COUNT + 4, timeout=0)
+
+    with ThreadPoolExecutor() as executor:
+        tallies = [
+            executor.submit(client.get_tally, last_round, timeout=5 * HANG_TIMEOUT_SECONDS)
+            for client in clients
+        ]
+        switch_task(directories, clients, "second", 2 * PROBE_COUNT)
+        while run_round(clients) < last_round:
+            pass
+
+        assert clients[0].get_settings(last_round).settings.task_digest == "second"
+        assert [tally.result().stop for tally in tallies] == [2 * PROBE_COUNT] * 2
 
 
 def test_old_status_of_a_gateway_does_not_hide_a_lower_minimum(fleet, monkeypatch):

@@ -148,6 +148,11 @@ class PhoneRoutes:
         settings = self._phone.state.open_settings if self._phone else None
         return settings is not None and settings.has_changed_task
 
+    def _has_first_task(self, round_number: int) -> bool:
+        """Return whether that round is known to have the task of the genesis."""
+        last_final_round = self._phone.state.last_final_round if self._phone else 0
+        return round_number <= last_final_round + 1 and not self._has_changed_task
+
     @property
     def _open_settings(self) -> Settings:
         """The task of the open round, in the form that the checks of a vote take."""
@@ -256,10 +261,8 @@ class PhoneRoutes:
         timeout_seconds = parse_timeout(request, DEFAULT_VOTE_TIMEOUT_SECONDS)
         submitted = SubmittedVote(request, body := await request.read_body())
         vote = Vote(np.zeros(0, np.int32), hashlib.sha256(body).digest())  # until it is parsed
-        if (
-            submitted.task_digest in (None, self._settings.task_digest)
-            and not self._has_changed_task
-        ):
+        is_same_task = submitted.task_digest in (None, self._settings.task_digest)
+        if is_same_task and self._has_first_task(round_number):
             vote = submitted.parse_vote(self._settings)
         pending: VoteResult | None = None  # once this request's vector may have been stored
 
@@ -326,7 +329,7 @@ class PhoneRoutes:
 
     async def _get_tally(self, request: Request) -> Response:
         # Otherwise only a gateway knows the round's probe_count.
-        if self._ready_phone and not self._has_changed_task:
+        if self._ready_phone and self._has_first_task(parse_path_number(request, "round")):
             parse_row_range(request, self._settings.probe_count)
         _, seconds = await self._require_final_round(request)
         read_tally = partial(read_result, _format_target(request))

@@ -10,7 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from tallynet.protocol.environment.timing import DEFAULT_TIMING
-from tallynet.protocol.genesis import Settings
+from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, Settings
 from tallynet.protocol.interface import VoteResult, VoteState
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
@@ -92,7 +92,8 @@ class Routes:
         timeout_seconds = parse_timeout(request, DEFAULT_VOTE_TIMEOUT_SECONDS)
         submitted = SubmittedVote(request, await request.read_body())
         is_same_task = submitted.task_digest in (None, self._get_settings(round_number).task_digest)
-        if is_same_task:  # a peer that is catching up may not know of another task yet
+        # A peer that is catching up may not know of another task yet.
+        if is_same_task and round_number <= self._peer.last_decided_round + 1:
             self._parse_vote(submitted, round_number)
         pending: VoteResult | None = None
         was_decided = round_number <= self._peer.last_decided_round
@@ -174,8 +175,11 @@ class Routes:
 
     async def get_tally(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
-        start, stop = parse_row_range(request, self._get_settings(round_number).probe_count)
         deadline = time.monotonic() + (timeout_seconds := parse_timeout(request))
+        if round_number > self._peer.last_decided_round + 1:  # an order can change its settings
+            parse_row_range(request, MAXIMUM_PROBE_COUNT)
+            await self._require_final_round(round_number, timeout_seconds)
+        start, stop = parse_row_range(request, self._get_settings(round_number).probe_count)
         await self._wait_until_final(0, timeout_seconds)  # until then, its keys may be out of date
         self._check_permission(round_number, permission_text := request.query.get("permission"))
 
@@ -323,6 +327,11 @@ class Routes:
             raise self._build_catching_up_error()
         return bool(is_final)
 
+    async def _require_final_round(self, round_number: int, timeout_seconds: float) -> None:
+        if not await self._wait_until_final(round_number, timeout_seconds):
+            explanation = explain_status(self._driver.get_status())
+            raise ApiError(404, "not_final", f"round {round_number} is not final: {explanation}")
+
     async def _fetch_final_result(
         self,
         round_number: int,
@@ -332,9 +341,7 @@ class Routes:
     ) -> _Result | None:
         """Wait until the round is final, then until `read` has its result from other peers."""
         deadline = time.monotonic() + timeout_seconds
-        if not await self._wait_until_final(round_number, timeout_seconds):
-            explanation = explain_status(self._driver.get_status())
-            raise ApiError(404, "not_final", f"round {round_number} is not final: {explanation}")
+        await self._require_final_round(round_number, timeout_seconds)
 
         # A lost round is searched again, because a device may have returned with a copy.
         loss_time = time.monotonic() + MINIMUM_FETCH_SECONDS
