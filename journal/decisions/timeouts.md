@@ -72,4 +72,24 @@ a parent no longer counts its subtree for each unchanged heartbeat. That saved 5
 About 50 constants in `protocol/` had a duration. Twelve were timeouts of a kind that `Timing` already names, and now use that name; four equal batching delays became one constant. Three values changed: the longest backoff
 of a ballot from 45 s to `job_timeout`, that of the search for contacts from 16 s to `max_retry_delay`, and the first retry of a measurement from 5 s to the same. Ten limits remain constants, and have their own
 table, which a test keeps complete. Folding the three retention times into `repair_delay` was rejected: tests and operators give that one another meaning, and one of them is a privacy promise.
-So `protocol/` has 38 timeouts, and not 28. The stale overload of the last section is [fixed](../bugs/hang-701-stale-allowance-delays-the-close.md).
+So `protocol/` had 38 timeouts, and not 28. The stale overload of the last section is [fixed](../bugs/hang-701-stale-allowance-delays-the-close.md).
+
+## From 38 to 28
+
+The ten constants are gone, one field is new, and one property went. A test now refuses any such constant.
+
+| was | is | why that is the same wait |
+| --- | --- | --- |
+| `transfer_timeout` | `ping_timeout` | It was defined as that, and gets the same allowance on a slow link. |
+| `RENEWAL_SECONDS` | `ping_timeout` | A gateway's answer is the phone's ping. |
+| `PRESENCE_LEASE_SECONDS`, `CERTIFICATE_TIMEOUT_SECONDS` | `outage_timeout` | A silent phone or signer is expected back. The timeout now counts from the last message, so it is 10 s and a voter's lease is unchanged. |
+| `AWAITED_HOLD_SECONDS` | no timeout | The gateway answers when one `ping_timeout` of the lease is left. It was defined as that difference, and is still computed, by `compute_hold_duration`. |
+| `MAX_HOLD_SECONDS` | `demand_lease` | A request is kept until it must be repeated. |
+| `RETRY_AFTER_SECONDS` | `retry_delay` | The first repetition of a request. |
+| `UPLOAD_LEASE_SECONDS`, `REMOVAL_LIFETIME_SECONDS`, `RETENTION_SECONDS` | `submission_lifetime` | Each limits how long a submission stays in memory. The shortest value, 9 minutes, is a privacy promise, so the other two lost a minute. |
+| `FIRST_BACKOFF_SECONDS` | the measured hedge timeout | A standby gives way within a few round trips. That is 0.26 s or more, and up to 1 s on shared cores, in place of 0.25 s. |
+
+Three waits grew from 9 to 10 s: the bootstrap, a restarted leader's wait for its voters, and the outage of a voter without a lease.
+The voter protocol fixes the phones' values, so `outage_timeout`, `ping_timeout` and `demand_lease` can no longer change freely.
+
+Merging `close_delay` into `ping_interval` was tried and dropped: four fault tests set it to 200 s, which no ping interval allows.
