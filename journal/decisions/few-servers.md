@@ -57,7 +57,7 @@ In other fleets a relay has about ten children, and it was not tried there.
 
 ## `live_fleet` with 20 peers
 
-Of 18 real rounds on a busy machine, five took 6.6 to 18 s, and so did three of 72 simulated ones. With eight servers, the peer that falls silent around the last submit is often one with a role.
+Of 24 real rounds on a busy machine, seven took 6.3 to 18 s. Three of 72 simulated ones took 6.4 to 8.5 s. With eight servers, the peer that falls silent around the last submit is often one with a role.
 
 | silent | what the round waits for |
 | --- | --- |
@@ -65,4 +65,5 @@ Of 18 real rounds on a busy machine, five took 6.6 to 18 s, and so did three of 
 | A second holder or the proposer, while one holder is absent and one has just restarted | Its suspicion. The cell has no spare holder left for a hedge. |
 | The only fast server, in round 1 | The labels, on the other servers' links. |
 
-None of them waits for a voter, and none was changed.
+None of them waits for a voter, and none was changed. The round of 18 s was chosen after 8.7 s. The substitute of its only relay had skipped one running child, and such a relay has no standby,
+so that child heard of the decision only after its next heartbeat. A peer now announces the decision to all children of each node that it serves.

@@ -172,3 +172,23 @@ def test_child_whose_request_for_chunks_is_refused_asks_its_next_source_at_once(
     gaps = [times[1] - times[0] for times in request_times.values() if len(times) > 1]
     assert gaps
     assert max(gaps) < RETRANSMISSION_SECONDS  # the least hedge timeout
+
+
+def test_substitute_of_the_only_relay_announces_the_decision_to_a_child_that_it_has_skipped():
+    """That relay has no standby, so the child would learn of it only at its next heartbeat."""
+    members = [build_member(index, accepts_inbound=index < 6) for index in range(12)]
+    simulation = start_network(members, FIXED_RATES)
+    layout, senders = simulation.chain.epoch.layout, set()
+    relay, child = layout.ranked[0], layout.ranked[layout.tree.get_child_nodes(0)[-1]]
+    assert layout.tree.inner_count == 1
+    simulation.stop_peers([relay, child])
+
+    def record_sender(process, destination, frame):
+        if destination == child and any(type(message) is Decided for message in frame):
+            senders.add(process.index)
+
+    simulation.hooks.on_send.append(record_sender)
+    simulation.scheduler.advance_time(15)
+    run_round(simulation, simulation.nodes.keys() - {relay, child})
+
+    assert senders

@@ -108,7 +108,9 @@ class Relay:
         Each peer is told by two others, so neither a lost relay nor a lost packet delays it.
         """
         own_node = self._layout.get_node(self._index)
-        children = () if own_node is None else self._layout.tree.get_child_nodes(own_node)
+        # A child that seemed unreachable may be running, and its lost parent may have no standby.
+        nodes = [*self._broadcasts] if own_node is None else [own_node, *self._broadcasts]
+        children = itertools.chain.from_iterable(map(self._layout.tree.get_child_nodes, nodes))
         servers = {child: self._layout.ranked[child] for child in children}
         bypassed: list[int] = []
         for broadcast in self._broadcasts.values():
