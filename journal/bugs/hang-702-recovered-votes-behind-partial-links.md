@@ -7,6 +7,7 @@
   Another 600, 1,200 and 2,400 s were due.
 - **Fix:** If fewer holders have answered the executor than a vote has slices, the abort abandons all recovered votes of that cell. The run then ends after 163 s, and one with 15 servers after 418 s.
   A timeout also no longer waits for three recoveries because some other holder is down, if the poll reaches enough of the silent ones.
+- **Wrong assumption:** that a holder has one fragment of each vote. A substitute has two, so this fix also abandoned intact votes, until [vote-763](vote-763-corrupt-vote-takes-its-cell-along.md).
 - **Rejected:** A report that names every failed vote. Only 400 KB of votes are rebuilt at a time, which is four of full size. Ignoring the inventories of absent servers after some aborts: a holder that has really returned would be ignored too.
 - **What remains:** The seed still fails with this fix applied to `f6743ec7`. It then abandons four votes at once, but a dump of its jobs shows two more causes. A failed search takes 20 to 30 s, since it tries all silent repairers,
   so that seed's timeout of 13 s ends an attempt before any report. And a partly linked voter that is a holder leaves a new vote on its own disk alone; the other holders answer, so such votes are abandoned singly.
