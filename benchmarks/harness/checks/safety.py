@@ -89,7 +89,7 @@ def check_tallies(history: History) -> Violations:
         if tally is None and served_labels is None:
             yield "labels_not_saved", f"round {number}"
         for read in (read for read in reads if read.round == number):
-            probes = slice(read.start, read.stop)
+            probes = slice(read.start, read.stop or workload.probe_count)
             if tally is None:
                 votes = generate_variants(workload, number, variants, probes)
             rows = count_votes(votes, workload.class_count) if tally is None else tally[probes]
@@ -97,7 +97,7 @@ def check_tallies(history: History) -> Violations:
             if (read.body["digest"], read.body["shape"]) != expected:
                 yield "tally_rows_differ", read.describe_request()
             if served_labels is not None:
-                averaged_count = max(0, read.stop - first_averaged_probe)
+                averaged_count = max(0, probes.stop - first_averaged_probe)
                 labels = compute_labels(rows, averaged_count, workload.minimum_label_votes)
                 if not np.array_equal(labels, served_labels[probes]):
                     yield "labels_are_not_majority", f"round {number}, probes from {read.start}"
