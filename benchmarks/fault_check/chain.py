@@ -118,11 +118,10 @@ class Chain:
         return settings
 
     def compute_first_retained_round(self, last_round: int) -> int:
-        """A longer retention restores no tally that a shorter one has deleted."""
+        """An order applies with the `Final` of a round. It restores no tally that is deleted."""
         return max(
-            number - self.get_settings(number + offset)["retained_round_count"] + 1
+            number - self.get_settings(number + 1)["retained_round_count"] + 1
             for number in range(last_round + 1)
-            for offset in (0, 1)
         )
 
 
