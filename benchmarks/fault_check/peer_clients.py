@@ -155,12 +155,13 @@ async def read_tally(fleet: Fleet, peer: int, number: int) -> int:
     return (await fleet.client.send_request(peer, "tally", number, **query)).status
 
 
-async def read_future_tallies(fleet: Fleet, reader: int) -> None:
-    """Each request waits for a round whose task is not known yet, and names no rows."""
-    random = fleet.create_random(f"future tallies {reader}")
+async def read_future_rounds(fleet: Fleet, reader: int) -> None:
+    """Each request waits for a round whose task is not known yet."""
+    random = fleet.create_random(f"future rounds {reader}")
     while True:
         peer = fleet.select_running_peer(random, fleet.list_members())
-        await fleet.client.send_request(peer, "tally", fleet.last_final_round + 2, timeout=30)
+        operation = random.choice(["tally", "tally", "labels", "record"])
+        await fleet.client.send_request(peer, operation, fleet.last_final_round + 2, timeout=30)
         await asyncio.sleep(random.random())
 
 

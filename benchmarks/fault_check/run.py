@@ -76,8 +76,8 @@ class Run:
         await fleet.start_peers(range(scenario.spare_servers.start))
         self._start_task(peer_clients.follow_chain(fleet))
         self._start_task(peer_clients.read_new_tallies(fleet))
-        for reader in range(2):
-            self._start_task(peer_clients.read_future_tallies(fleet, reader))
+        for reader in range(3):
+            self._start_task(peer_clients.read_future_rounds(fleet, reader))
         if scenario.phone_count:
             await self._require_step("import", operator.import_phones(scenario.phone_count))
         await wait_for_round(fleet)
