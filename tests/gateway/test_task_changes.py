@@ -12,7 +12,7 @@ from tallynet.simulation.settings_orders import upload_task
 from tallynet.tally.vector import compute_vector_digest
 from tallynet.voter_protocol.statements import NO_DIGEST, Confirmation, Task, TaskFile
 from tests.gateway.phone import Request
-from tests.gateway.simulated import NETWORK_ID, TASK, Fleet
+from tests.gateway.simulated import NETWORK_ID, TASK, Fleet, sign_list
 from tests.simulation.support import record_order
 
 CONTENT = Random(0).randbytes(MAX_PART_BYTES + 10)
@@ -65,6 +65,15 @@ def test_gateway_serves_only_a_published_file(fleet):
     upload_task(fleet.simulation.nodes[2].process, b"not ordered", 1, 2)
     fleet.advance_time(1)
     assert request_part(fleet, hashlib.sha256(b"not ordered").digest(), 0).code == "unknown_task"
+
+
+def test_request_for_an_unknown_file_gets_the_later_lists():
+    """A phone downloads its next task before it gets the state, and an error has no list."""
+    fleet = Fleet(server_count=4, phone_count=12)
+    fleet.publish_list(sign_list(2, fleet.listed))
+
+    assert request_part(fleet, bytes(32), 0).code == "202"
+    assert fleet.phones[0].server_list.sequence == 2
 
 
 def test_missing_file_does_not_delay_the_other_requests_of_a_phone(fleet, monkeypatch):

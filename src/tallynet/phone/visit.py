@@ -7,7 +7,7 @@ from tallynet.client import InvalidVoteError, convert_vote
 from tallynet.phone.confirmations import Confirmer
 from tallynet.phone.interface import Outcome
 from tallynet.phone.platform import ServerError
-from tallynet.phone.results import describe_labels, fetch_state
+from tallynet.phone.results import describe_labels, fetch_old_result, fetch_state
 from tallynet.phone.session import SERVER_ERRORS, Session, log_failure
 from tallynet.phone.state import StoredVote, decode_result
 from tallynet.phone.task_files import TaskDownloads
@@ -113,6 +113,14 @@ class Visit:
         if (held := self._state.final_result) is not None:
             await self._fetch_task_file(url, held.statement.next_task)
 
+    async def _fetch_restored_task(self, url: str, task: Task) -> None:
+        """A recovery discards the result that names the open task, and can undo a later switch."""
+        state, session = self._state, self._session
+        is_missing = task != self._task and not session.application.has_task(task)
+        if self._downloads and is_missing and state.last_final_round and not state.final_result:
+            certificate = await fetch_old_result(session, url, state.last_final_round)
+            await self._fetch_task_file(url, decode_result(certificate).next_task)
+
     def _deliver_labels(self) -> None:
         if self._state.has_undelivered_labels and (held := self._state.final_result):
             labels = describe_labels(held.statement, held.decode_labels())
@@ -140,6 +148,7 @@ class Visit:
 
     async def _submit_vote(self, url: str, status: Status) -> Outcome:
         await self._fetch_next_task(url)
+        await self._fetch_restored_task(url, status.task)
         if (vote := self._state.vote or self._store_new_vote(status)) is None:
             return Outcome.NOT_VOTED
         is_retry, vote.is_sent = vote.is_sent, True

@@ -304,6 +304,10 @@ class Routes:
         file_digest, offset = bytes.fromhex(request.parameters.file), request.parameters.offset
         files = self._history.keyring.settings.list_task_files(includes_past=True)
         file = next((item for item in files if item.file_digest == file_digest), None)
+        has_lists = request.parameters.list_sequence < len(self._history.keyring.server_lists)
+        if has_lists and not (file and self._task_files.store.get_size(file_digest)):
+            self._send_body(request, 202)  # a recovery may have undone the switch to that task
+            return
         if file is None:
             self._check_availability()
             raise RefusalError("unknown_task", f"no task has the file {request.parameters.file!r}")

@@ -53,6 +53,20 @@ final class TaskFiles {
         if (state.finalResult != null) deliverFile(server, state.finalResult.statement.nextTask);
     }
 
+    /** A recovery discards the result that names the open task, and can undo a later switch. */
+    void fetchRestoredTask(Server server, Task task)
+            throws IOException, ServerFailure, RoundsReplaced {
+        if (state.finalResult != null || state.lastFinalRound == 0) return;
+        if (!application.acceptsTaskFiles() || hasTask(task)) return;
+        String query = "&decided=1&after=" + (state.lastFinalRound - 1);
+        Gateways.Answer answer = gateways.sendRequest(server, "state", query, null);
+        Result result = new Result(gateways.verifyCertificate(answer).statement);
+        require(
+                result.roundNumber == state.lastFinalRound,
+                "round_number is " + result.roundNumber + "; expected " + state.lastFinalRound);
+        deliverFile(server, result.nextTask);
+    }
+
     void fetchAnnouncedTask(Server server) throws IOException, ServerFailure, RoundsReplaced {
         deliverFile(server, findAnnouncedTask());
     }

@@ -156,6 +156,7 @@ final class Visit {
         boolean isRetry = state.votePayload != null;
         if (!isRetry) {
             tasks.fetchNextTask(server);
+            tasks.fetchRestoredTask(server, status.task);
             Task task = tasks.findOpenTask() == null ? status.task : tasks.findOpenTask();
             if (!status.task.equals(task) || !tasks.hasTask(task)) {
                 Task expected = status.task.equals(task) ? shippedTask : task;
