@@ -81,6 +81,30 @@ def test_first_registration_of_a_round_does_not_wait_for_the_spacing_of_checkpoi
     )
 
 
+def test_round_that_waits_for_its_target_registers_a_returning_phone():
+    """hang-711. With the quorum, the votes of the servers counted as a burst in transit."""
+    simulation, servers, (*phones, sleeping, expired) = start_fleet(
+        SERVER_COUNT,
+        4,
+        expire_after_rounds=ROUND_COUNT,
+        straggler_timeout_seconds=2.0,
+        target_participation_percent=85,
+    )
+    simulation.stop_peers([expired])
+    assert run_rounds(simulation, [*servers, *phones, sleeping], ROUND_COUNT + 1)[-1] == [expired]
+    simulation.stop_peers([phones[1], sleeping])
+    admit_votes(simulation, [*servers, phones[0]])
+    assert get_status(simulation, 0).last_final_round == ROUND_COUNT + 1
+
+    simulation.start_peers([expired])
+
+    simulation.wait_until(
+        lambda: expired in simulation.chain.epoch.registry.members,
+        FIXED_RATES.checkpoint_delay_seconds / 2,
+        "the registration",
+    )
+
+
 def test_no_phone_expires_with_a_setting_of_zero():
     simulation, running, _ = start_with_absent_phones(1, expire_after_rounds=0)
 

@@ -125,6 +125,9 @@ class Supervisor:
         report, timeout = self.report, self._timing.failover_timeout_seconds
         if not self._clock.now - timeout < self.start_times[Phase.VOTING] < math.inf:
             return False
+        expected = self.reachable - self._epoch.registry.non_voting
+        if self.phase is Phase.AWAITING_TARGET and expected <= self.admitted:  # it has arrived
+            return False
         is_complete = not report.waiting_cells and report.cells == self._router.all_cells
         return is_complete and not self._epoch.registry.find_shortfall(
             self.admitted | self.reachable, self._settings
