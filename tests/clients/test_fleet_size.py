@@ -70,7 +70,7 @@ def forward_request(fleet, exchanges, request):
         request.server, Request(route, request.query, encode_body(request.body))
     )
     fleet.wait_until(lambda: answers)
-    ((status_code, content, _),) = answers
+    ((status_code, content, *_),) = answers
     answer_bytes = count_fixed_bytes(decode_body(content)) if status_code < 400 else len(content)
     exchanges.append((route, count_fixed_bytes(request.body), answer_bytes))
     return RawAnswer(status_code, content)

@@ -144,10 +144,11 @@ def test_rebuild_on_a_fast_link_requests_few_votes_at_a_time():
     simulation = start_network([build_member(i, 1_000_000) for i in range(3)], FIXED_RATES)
     peer = simulation.nodes[0].process.peer
     store = Mock(current_height=99, is_round_open=True, epoch=simulation.chain.epoch)
-    store.estimate_fragment_bytes.return_value = 100
-    window = RebuildWindow(peer._environment, store, peer._blobs)
+    store.estimate_slice_bytes.return_value = 100
+    batches = Mock(request_slices=lambda cell, slice_index, votes: votes)  # it takes none
+    window = RebuildWindow(peer._environment, store, peer._blobs, batches)
     missing = [(voter, bytes(16)) for voter in range(10 * MAX_PENDING_VOTE_COUNT)]
-    assert window.select_votes(missing, 0) == missing[:MAX_PENDING_VOTE_COUNT]
+    assert window.select_votes(Mock(), 0, missing) == missing[:MAX_PENDING_VOTE_COUNT]
 
 
 def test_no_blob_travels_while_a_proposal_is_undecided():
