@@ -24,11 +24,9 @@ class LabelArchive(LabelStore):
         self._retained_count = retained_count
 
     def accept_labels(self, labels: FinalLabels) -> None:
-        fields = {name: value for name, value in labels._asdict().items() if value is not None}
-        np.savez_compressed(content := io.BytesIO(), allow_pickle=False, **fields)
         create_private_directory(self._directory.parent)
         create_private_directory(self._directory)
-        replace_file(self.get_path(labels.round_number), content.getvalue())
+        replace_file(self.get_path(labels.round_number), _encode_labels(labels))
         for number in self._list_rounds() if self._retained_count else ():
             if number <= labels.round_number - (self._retained_count or 0):
                 self.get_path(number).unlink()
@@ -58,3 +56,14 @@ class LabelArchive(LabelStore):
 
     def get_path(self, round_number: int) -> Path:
         return self._directory / f"{round_number}.npz"
+
+
+def _encode_labels(labels: FinalLabels) -> bytes:
+    """`numpy.savez_compressed` has a fixed level, which takes six times as long to save 7%."""
+    content = io.BytesIO()
+    with zipfile.ZipFile(content, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
+        for name, value in labels._asdict().items():
+            if value is not None:
+                with archive.open(f"{name}.npy", "w") as file:
+                    np.save(file, value, allow_pickle=False)
+    return content.getvalue()
