@@ -14,19 +14,18 @@ from tallynet.cluster.gateways import (
     enable_cluster_gateways,
     enable_gateway,
 )
+from tallynet.cluster.key_file import read_key_file
 from tallynet.cluster.manifest import PEERS_NAME, load_cluster
 from tallynet.cluster.server_lists import sign_server_list, submit_server_list
 from tallynet.cluster.signer import open_signer
 from tallynet.cluster.tickets import DEFAULT_BATCH_TIMEOUT_SECONDS, import_phones, issue_tickets
 from tallynet.formatting import format_count, format_peers
 from tallynet.runtime.directory import SERVER_LIST_NAME
-from tallynet.runtime.documents import parse_file, read_document
+from tallynet.runtime.documents import read_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, GatewayConfig
-from tallynet.voter_protocol.fields import INDEX, PUBLIC_KEY_BYTES
+from tallynet.voter_protocol.fields import INDEX
 from tallynet.voter_protocol.statements import Ticket
-
-MAX_KEY_FILE_BYTES = 2**29  # of 4,000,000 keys
 
 directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)
 peer_argument = click.argument("peer_directory", type=EXISTING_DIRECTORY)
@@ -183,27 +182,15 @@ def import_keys(
     """
     if output is not None:
         check_output_path(directory, output)
-    keys = parse_file(key_file, _parse_keys, MAX_KEY_FILE_BYTES)
+    keys, title_line_count, has_other_columns = read_key_file(key_file)
+    if title_line_count:
+        lines = format_count(title_line_count, "line")
+        click.echo(f"Ignored {lines} before the first key.", err=True)
+    if has_other_columns:
+        click.echo("Ignored the columns other than that of the keys.", err=True)
     client = Client.from_peer_directory(peer_directory)
     indices = import_phones(directory, client, keys, cohort, timeout)
     if output is not None:
         rows = (f"{key.hex()},{index}\n" for key, index in zip(keys, indices, strict=True))
         replace_file(output, "".join(["public_key,voter\n", *rows]).encode())
     click.echo(f"Registered {format_count(len(set(indices)), 'phone')}.")
-
-
-def _parse_keys(data: bytes) -> list[bytes]:
-    """A title or a header is too short to be a mistyped first key."""
-    keys: list[bytes] = []
-    for number, line in enumerate(data.decode("utf-8-sig").splitlines(), 1):
-        try:
-            key = bytes.fromhex(line.strip(' \t",;'))
-        except ValueError as error:
-            if not keys and len(line) < PUBLIC_KEY_BYTES:
-                continue
-            raise ValueError(f"line {number} is no public key in hexadecimal: {error}") from error
-        if key:
-            keys.append(key)
-    if not keys:
-        raise ValueError("it has no public key")
-    return keys

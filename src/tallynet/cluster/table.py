@@ -46,7 +46,7 @@ class Table(NamedTuple):
 
 def parse_table(data: bytes, required_columns: Collection[str], encoding: str) -> Table:
     """The header is the first row that has two of `required_columns`."""
-    text = _decode_text(data, encoding)
+    text = decode_text(data, encoding)
     errors = []
     for delimiter in DELIMITERS:
         rows = _read_rows(text, delimiter)
@@ -80,7 +80,7 @@ def parse_integer(text: str, *, may_be_rounded: bool = False) -> int | None:
     return None
 
 
-def _decode_text(data: bytes, encoding: str) -> str:
+def decode_text(data: bytes, encoding: str) -> str:
     marked = (name for mark, name in _BYTE_ORDER_MARKS.items() if data.startswith(mark))
     try:
         return data.decode(next(marked, encoding), errors="replace")
