@@ -2,6 +2,7 @@
 
 from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.gateway import PhoneUpload
+from tallynet.protocol.services.dispersal.vote_quota import MAX_VECTORS_PER_VOTER
 from tallynet.voter_protocol.statements import Inquiry
 from tests.gateway.simulated import NETWORK_ID, Fleet
 from tests.simulation.support import count_sent_messages, deliver_message
@@ -29,3 +30,16 @@ def test_delegate_ignores_an_upload_that_arrives_after_its_denial():
     fleet.advance_time(10)
 
     assert not counts[StoreFragments]
+
+
+def test_servers_remember_a_bounded_number_of_denials_for_each_phone():
+    fleet = Fleet(server_count=4, phone_count=12)
+
+    def send_inquiry(phone, number):
+        inquiry = Inquiry(NETWORK_ID, 1, phone.index, number.to_bytes(20))
+        return fleet.send_request(phone, 0, phone.build_signed_request("inquiry", inquiry)).code
+
+    codes = [send_inquiry(fleet.phones[0], i + 1) for i in range(MAX_VECTORS_PER_VOTER + 2)]
+
+    assert codes == ["200"] * MAX_VECTORS_PER_VOTER + ["202"] * 2
+    assert send_inquiry(fleet.phones[0], 1) == send_inquiry(fleet.phones[1], 1) == "200"

@@ -15,6 +15,7 @@ from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.gateway import PhoneVectorReply, PhoneVectorRequest
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
+from tallynet.protocol.services.dispersal.vote_quota import MAX_VECTORS_PER_VOTER
 from tallynet.protocol.services.tallying.height_states import HeightStates
 
 
@@ -29,6 +30,7 @@ def answer_vector_request(
     """`is_pending` takes the voter and the vote id.
 
     A gateway's upload can still be in transit, so a denial binds this peer as a delegate.
+    It must remember each, so it denies at most `MAX_VECTORS_PER_VOTER` of a phone at one height.
     """
     voter, vote_id = request.voter, request.vote_id
     stores = (states.get_store(height).fragment_store for height in _list_heights(history))
@@ -38,8 +40,12 @@ def answer_vector_request(
         or any(vote_id in store.list_vote_ids(voter) for store in stores)
         or (state is not None and state.reconstruction.has_dispersed_vote(voter, vote_id))
     )
-    if not has_vector:
-        states.get_store(history.height).denied_votes.add((voter, vote_id))
+    current = states.get_store(history.height)
+    if not (has_vector or (voter, vote_id) in current.denied_votes):
+        has_vector = current.denial_counts[voter] >= MAX_VECTORS_PER_VOTER
+        if not has_vector:
+            current.denied_votes.add((voter, vote_id))
+            current.denial_counts[voter] += 1
     reply = PhoneVectorReply(history.height, voter, vote_id, has_vector)
     environment.outbox.send_message(sender, reply)
 
