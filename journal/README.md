@@ -82,6 +82,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [What the gateways and the phones assume about their libraries](decisions/library-assumptions.md)
 - [Measuring uplinks](decisions/link-rates.md)
 - [Maintenance that loses nothing](decisions/maintenance.md) (superseded by [Blobs, their keepers, and the erasure of votes](decisions/blobs.md))
+- [Mass dropouts and heals at 1,000 peers](decisions/mass-faults.md)
 - [The measurements of release 0.1.0](decisions/measurements-0.1.0.md)
 - [Measurements of 0.2.0 and its fixes](decisions/measurements-0.2.0.md)
 - [Joins and removals](decisions/membership.md)

@@ -8,8 +8,11 @@ from tallynet.protocol.environment.environment import Environment, Identity
 from tallynet.protocol.environment.outbox import PeerOutbox
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Settings
+from tallynet.protocol.services.dispersal.disperser import Disperser
+from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.storage import Storage
+from tallynet.tally.codec import VectorCodec
 
 PEER_COUNT = 100
 
@@ -34,3 +37,18 @@ class PeerParts:
 
     def take_messages(self):
         return self.outbox.take_effects(None, self.clock.deadline).messages
+
+
+def build_disperser(parts):
+    return Disperser(
+        parts.environment,
+        parts.detector,
+        parts.history.epoch,
+        parts.history.epoch.layout.cells[0],
+        VectorCodec(parts.settings.probe_count, parts.settings.class_count, None),
+        UploadBases(parts.environment, parts.history),
+        lambda *_: None,
+        lambda *_: None,
+        lambda: True,
+        lambda: True,
+    )

@@ -6,10 +6,7 @@ import pytest
 
 from tallynet.protocol.messages.frames import encode_messages
 from tallynet.protocol.placement.placement import MAX_KBPS
-from tallynet.protocol.services.dispersal.disperser import Disperser
-from tallynet.protocol.services.dispersal.upload_bases import UploadBases
-from tallynet.tally.codec import VectorCodec
-from tests.protocol.support import PeerParts
+from tests.protocol.support import PeerParts, build_disperser
 
 ROUND_TRIP_SECONDS = 0.08
 
@@ -17,20 +14,7 @@ ROUND_TRIP_SECONDS = 0.08
 def disperse_vote(uplink_kbps, slice_bytes, vote_count=1):
     """Return (send time, time at which it has left the uplink) for each message."""
     parts = PeerParts(uplink_kbps)
-    settings, cell = parts.settings, parts.history.epoch.layout.cells[0]
-    codec = VectorCodec(settings.probe_count, settings.class_count, None)
-    disperser = Disperser(
-        parts.environment,
-        parts.detector,
-        parts.history.epoch,
-        cell,
-        codec,
-        UploadBases(parts.environment, parts.history),
-        lambda *_: None,
-        lambda *_: None,
-        lambda: True,
-        lambda: True,
-    )
+    cell, disperser = parts.history.epoch.layout.cells[0], build_disperser(parts)
     for voter in range(vote_count):
         disperser.disperse_vote(voter, bytes(8), [bytes(slice_bytes)] * cell.slice_count)
     times, idle_time = [], 0.0

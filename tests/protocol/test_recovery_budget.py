@@ -1,11 +1,16 @@
 """What a peer spends on suspected servers, and when an allowance for a slow link has ended."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.environment.suspect_pings import BURST_COUNT
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.messages.links import Ping, Pong
+from tallynet.protocol.roles.maintenance.silent_servers import MAX_PINGED_COUNT, SilentServers
 from tests.protocol.support import PeerParts
 
 TIMING = Timing()
@@ -52,6 +57,34 @@ def test_first_return_lets_all_other_suspected_servers_be_found_within_two_secon
     run_ticks(parts, 2, SERVERS, responsive=SERVERS)
 
     assert not parts.detector.suspected
+
+
+@pytest.mark.parametrize("returned_count", [MIN_SILENT_COUNT - 1, MIN_SILENT_COUNT])
+def test_many_returns_that_the_leader_reports_need_no_pings(parts, returned_count):
+    returned = PeerSet.from_indices(SERVERS[:returned_count])
+    run_ticks(parts, 10, returned)
+    parts.detector.adopt_suspicions(returned)
+    parts.detector.adopt_returns(returned)
+    pinged = run_ticks(parts, TIMING.ping_interval_seconds / 2, returned)
+
+    is_adopted = returned_count == MIN_SILENT_COUNT
+    assert (not parts.detector.suspected and not pinged) == is_adopted
+
+
+def test_status_check_pings_rarely_during_a_voting(parts):
+    votes = SimpleNamespace(find_essential_holders=lambda silent: (1, silent))
+    servers = SilentServers(parts.environment, parts.detector, parts.history, votes, PeerSet)
+    suspect_servers(parts)
+    ping_count = 0
+    for now in range(round(2 * TIMING.max_retry_delay_seconds)):
+        parts.begin_check(now)
+        servers.find_missing_round()
+        servers.check_timeouts(is_voting=True)
+        for peer, _ in parts.take_messages():
+            parts.detector.record_message(peer)
+            ping_count += 1
+
+    assert ping_count == 2 * MAX_PINGED_COUNT
 
 
 def test_ping_of_a_peer_that_suspects_this_one_is_returned_once(parts):

@@ -221,6 +221,17 @@ def count_sent_messages(simulation):
     return counts
 
 
+def record_messages(simulation, message_type):
+    """Return a list that gets (sender, destination, message) from now on."""
+    records = []
+    simulation.hooks.on_send.append(
+        lambda process, destination, frame: records.extend(
+            (process.index, destination, item) for item in frame if type(item) is message_type
+        )
+    )
+    return records
+
+
 def synchronize_unix_clocks(simulation, monkeypatch):
     """Make the time of day that of the scheduler. Otherwise each process has its own origin."""
     monkeypatch.setattr(PeerClock, "read_unix_time", lambda _: simulation.scheduler.now)

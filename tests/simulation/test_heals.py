@@ -9,8 +9,9 @@ from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
-    count_sent_messages,
+    get_status,
     list_checkpoints,
+    record_messages,
     run_round,
     start_network,
     start_peers,
@@ -44,14 +45,15 @@ def test_fragments_of_returned_holders_are_requested_before_any_redirection_is_d
     submit_votes(simulation, leaders[:5])
     simulation.scheduler.advance_time(40)
     simulation.network.remove_cut(cut)
+    requests = record_messages(simulation, DispersalRequest)
     detector = simulation.nodes[leaders[0]].process.peer._detector
     simulation.wait_until(
         lambda: sum(peer in detector.suspected for peer in absent) < 3, TIMEOUT_SECONDS, "the heal"
     )
-    counts = count_sent_messages(simulation)
     simulation.scheduler.advance_time(FIXED_RATES.ping_interval_seconds - 0.1)
 
-    assert counts[DispersalRequest]
+    assert requests and not any(request.unreachable for _, _, request in requests)
+    assert {get_status(simulation, voter).vote for voter in leaders[:5]} == {"admitted"}
 
 
 def test_no_checkpoint_for_a_sum_interrupts_a_burst_of_votes():
@@ -81,3 +83,18 @@ def test_no_server_sends_the_labels_to_more_than_its_share_of_the_returned_peers
 
     assert counts.total() >= len(returning)
     assert max(counts.values()) <= EXPORT_QUOTA
+
+
+def test_omitted_sum_is_recorded_without_a_second_wait_for_the_same_peers():
+    simulation = start_network(10, FIXED_RATES)
+    run_round(simulation, range(10))
+    simulation.scheduler.advance_time(10)
+    chain = simulation.chain
+    proposer = next(chain.epoch.layout.iterate_proposers(chain.epoch.height))
+    simulation.stop_peers(restarted := [peer for peer in range(10) if peer != proposer][:4])
+    start_peers(simulation, restarted)
+    simulation.wait_until(lambda: list_checkpoints(simulation), TIMEOUT_SECONDS, "the checkpoint")
+    assert not chain.decisions[-1].stored
+    simulation.scheduler.advance_time(FIXED_RATES.abort_timeout_seconds)
+
+    assert [stored.round_number for stored in chain.decisions[-1].stored] == [1]

@@ -40,6 +40,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     deliver_message,
+    record_messages,
     run_round,
     start_network,
     submit_votes,
@@ -53,17 +54,6 @@ def treat_votes_as_large(monkeypatch):
     monkeypatch.setattr(delegation, "MAX_REPLICATED_VOTE_BYTES", 0)
     monkeypatch.setattr(delegation, "MAX_BATCHED_SLICE_BYTES", 0)
     monkeypatch.setattr(reconstruction, "MAX_BATCHED_SLICE_BYTES", 0)
-
-
-def record_messages(simulation, message_type):
-    """Return a list that gets (sender, destination, message) from now on."""
-    records = []
-    simulation.hooks.on_send.append(
-        lambda process, destination, frame: records.extend(
-            (process.index, destination, item) for item in frame if type(item) is message_type
-        )
-    )
-    return records
 
 
 def start_voting(members=PEER_COUNT, seed=0):

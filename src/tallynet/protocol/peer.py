@@ -404,7 +404,7 @@ class Peer:
         if self._sequence.deciding_attempt is not None:
             self._sequence.deciding_attempt.check_timeouts()
         if self._attempt is not None and self._freshness.has_newest_decision:
-            self._repair.check_timeouts()
+            self._repair.check_timeouts(self._attempt.is_voting)
         if self._attempt is not None and self._attempt.is_ready:
             self._meter.check_timeouts(self._attempt.is_link_busy)
 

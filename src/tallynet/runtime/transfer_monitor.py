@@ -179,6 +179,8 @@ def _check_transmission(
         transfer.outbound,
         state.delivered_bytes > transfer.state.delivered_bytes,
     )
+    if backlog.is_interrupted and not has_advanced:  # a partition leaves dozens of these
+        return False
     tcp_state = connection.read_tcp_state() if connection.is_connected else TcpState()
     transfer.has_loss |= bool(tcp_state.timeout_count or tcp_state.probe_count)
     if has_advanced and backlog.is_interrupted:  # its losses were those of the outage

@@ -95,6 +95,7 @@ class CellRouting:
             self._outbox.send_message(leader, request)
 
     def _set_absent_peers(self, leader: int, absent: PeerSet) -> None:
+        self._detector.adopt_returns(self.absent - absent)
         self.absent = absent
         for peer in self._cell.list_connected_leaders(self._epoch.height, absent):
             if peer in self._detector.suspected - absent:  # it has returned

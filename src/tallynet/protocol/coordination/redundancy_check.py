@@ -9,6 +9,8 @@ from tallynet.protocol.roles.proposer.proposer import Proposer
 class RedundancyCheck:
     def __init__(self, services: PeerServices, proposer: Proposer) -> None:
         self._index = services.environment.identity.index
+        self._clock = services.environment.clock
+        self._timing = services.environment.identity.timing
         self._epoch = services.history.epoch
         self._detector = services.detector
         self._freshness = services.freshness
@@ -28,14 +30,19 @@ class RedundancyCheck:
     def needs_renewal(self, may_yield: bool = True) -> bool:
         """Return whether this is one of `ReturnedServers`. Its requests cause their polls.
 
-        With `may_yield`, a holder that only lacks fragments waits while the round is closing.
+        With `may_yield`, a holder that only lacks fragments waits while the round is closing,
+        and after a heal.
         """
         layout, status = self._epoch.layout, self._freshness.get_acceptor_status(self._epoch.height)
         if status is AcceptorStatus.WIPED:
             return self._index in layout.fleet_rule.servers
         return self._index in find_required_servers(layout) or (
-            self._repair.is_renewal_due and (not may_yield or self._repair.check_renewal_gate())
+            self._repair.is_renewal_due and not (may_yield and self._is_round_urgent())
         )
+
+    def _is_round_urgent(self) -> bool:
+        heal_end_time = self._detector.heal_time + self._timing.demand_lease_seconds
+        return not (self._clock.check_deadline(heal_end_time) and self._repair.check_renewal_gate())
 
     def _has_unstored_recovery(self) -> bool:
         """Return whether an acknowledged vote of a released cell may be in no stored sum."""

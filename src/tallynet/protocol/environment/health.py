@@ -28,7 +28,7 @@ class HealthEvent(enum.Enum):
     RESET = enum.auto()  # a connection or a dial has failed
     REFUSAL = enum.auto()  # the host has closed the connection, or refused a new one
     WATCH_END = enum.auto()
-    LISTED = enum.auto()  # a decision lists the peer as reachable
+    LISTED = enum.auto()  # a decision or the cell's leader lists the peer as reachable
 
 
 RESPONSIVE, OVERDUE, MISSING, SUSPECTED, EXITED = HealthState

@@ -39,7 +39,7 @@ class Outage:
         self._slowest_seconds, self._slowest_time = 0.0, -math.inf
         self.first_ping_time = math.inf  # since the last message from any peer
         self._return_time = -math.inf  # when this peer's own link last came back
-        self._heal_time = -math.inf  # when many suspected servers last did
+        self.heal_time = -math.inf  # when many suspected servers last did
         self._server_return_times = deque([-math.inf], maxlen=MIN_SILENT_COUNT)
 
     @property
@@ -91,7 +91,7 @@ class Outage:
         times.append(self._clock.now)
         is_recent = times[0] > self._clock.now - self._timing.ping_timeout_seconds
         if is_recent and len(times) == times.maxlen:
-            self._heal_time = self._clock.now
+            self.heal_time = self._clock.now
             self._end_time = min(self._end_time, self._clock.now)
 
     def record_answer(self, seconds: float) -> None:
@@ -112,7 +112,7 @@ class Outage:
         """Return whether it is new. Nothing renews one, so false suspicions cannot sustain it."""
         if (
             self.is_active
-            or self._clock.now < self._heal_time + self._timing.max_retry_delay_seconds
+            or self._clock.now < self.heal_time + self._timing.max_retry_delay_seconds
         ):
             return False
         self._notice_time = now = self._clock.now

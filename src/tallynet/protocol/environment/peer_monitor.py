@@ -111,6 +111,11 @@ class PeerMonitor:
         return self._outage.is_active
 
     @property
+    def heal_time(self) -> float:
+        """When many suspected servers have last returned."""
+        return self._outage.heal_time
+
+    @property
     def missing(self) -> PeerSet:
         """The suspected peers for which only the short timeout of an outage has passed."""
         return self._table.missing
@@ -246,12 +251,19 @@ class PeerMonitor:
                 self._reported, self._report_start_time = NO_PEERS, now
             self._reported, self._report_time = self._reported | peers, now
 
+    def adopt_returns(self, peers: PeerSet) -> None:
+        """The cell's leader no longer misses `peers`. After a heal, that saves a ping to each."""
+        if len(peers) >= MIN_SILENT_COUNT:
+            for peer in peers & self.suspected:
+                self._watches.pop(peer, None)  # its pings were lost
+                self._outage.record_return()
+            self._end_suspicions(peers)
+            self._reported -= peers
+
     def handle_new_height(self, reachable: PeerSet, absent: PeerSet) -> None:
         """The decision lists the acceptors as `reachable` or `absent`."""
-        for peer in reachable & self.suspected:
-            if not self._table.get_record(peer).path_check.is_unanswered:
-                self._table.apply_event(peer, HealthEvent.LISTED, self._clock.now)
-        self.suspected, self._reported = self._table.suspected, NO_PEERS
+        self._end_suspicions(reachable)
+        self._reported = NO_PEERS
         self._outage.handle_decision(absent, len(reachable) + len(absent))
         self._lagging.handle_new_height(self._get_height())
 
@@ -388,6 +400,12 @@ class PeerMonitor:
                 if self._is_server(sender):
                     self._suspect_pings.handle_return()
                     self._outage.record_return()
+
+    def _end_suspicions(self, peers: PeerSet) -> None:
+        for peer in peers & self.suspected:
+            if not self._table.get_record(peer).path_check.is_unanswered:
+                self._table.apply_event(peer, HealthEvent.LISTED, self._clock.now)
+        self.suspected = self._table.suspected
 
     def _is_prompt(self, peer: int) -> bool:
         """Return whether `peer` is a server whose answers wait behind no long transfer."""

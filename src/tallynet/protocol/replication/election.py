@@ -156,6 +156,8 @@ class Election:
 
     def should_lead(self) -> bool:
         """Call it on each check while the role has work."""
+        if self._detector.heal_time > self._blocked_time:  # a rival may preempt it before a quorum
+            self.handle_present_quorum()
         is_next = self._requests.should_lead(self.iterate_candidates())
         self._is_required = is_next and self._is_needed
         is_proposing = self._is_leading and self._get_role().get_priority() is Priority.PROPOSING

@@ -16,6 +16,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.messages.cell_log import CellReply
 from tallynet.protocol.messages.dispersal import (
     Admission,
@@ -318,7 +319,7 @@ class CellLeader:
         if is_blocked or self._has_stale_suspicions():
             self._redirection_time = self._clock.now + self._timing.ping_interval_seconds
         if proposed is not None and not is_blocked:
-            self._tracker.request_returned_fragments(proposed.admissions)
+            self._tracker.request_returned_fragments(proposed.admissions, is_batch_due=False)
             if self._clock.check_deadline(self._redirection_time):
                 if self._phones.has_requests:  # each pass examines every vote in flight
                     self._redirection_time = self._clock.now + self._phone_batch_interval_seconds
@@ -331,10 +332,11 @@ class CellLeader:
             self._late_voters.notify_voters(missing, self._voting_time)
 
     def _has_stale_suspicions(self) -> bool:
-        """Return whether this peer has just taken the role, perhaps only for a healed partition."""
-        start_time = self._clock.now - self._timing.ping_interval_seconds
-        return self._voting_time >= start_time and any(
-            self._detector.has_returned_since(holder, start_time) for holder in self._cell.holders
+        """Return whether holders are returning: many, or any just as this peer takes the role."""
+        detector, start_time = self._detector, self._clock.now - self._timing.ping_interval_seconds
+        min_count = 1 if self._voting_time >= start_time else MIN_SILENT_COUNT
+        return (
+            sum(detector.has_returned_since(h, start_time) for h in self._cell.holders) >= min_count
         )
 
     def _add_announcement(self, voter: int, vote_id: VoteId) -> None:
@@ -379,12 +381,15 @@ class CellLeader:
         self._clock.schedule_check(self._batch_time + interval)
         pending = self._list_pending_voters()
         self._propose_entry(is_due=True)
+        if (proposed := self._log.proposed) is not None:
+            self._tracker.request_returned_fragments(proposed.admissions, is_batch_due=True)
         acceptors = self._presence.acceptors
         self._presence.share_view(
             (acceptors - self._unlisted) | (acceptors & self._get_admitted_voters())
         )
         if pending:
             request = self._build_receipt_request(pending)
+            self._tracker.record_receipt_request(pending)
             for holder in self._cell.holders:
                 if holder not in self._detector.suspected:
                     self._outbox.send_message(holder, request)

@@ -67,6 +67,10 @@ class DispersalTracker:
         self._reachable_bitmap = (1 << len(cell.holders)) - 1
         self._returned_bitmap = 0  # of the holders that were unreachable, and have sent receipts
         self._absent_bitmap = 0  # of those that were unreachable, and have sent none since
+        # Of the last request for receipts: its votes, its time, and the holders that have answered.
+        self._polled_voters: list[int] = []
+        self._poll_time = -math.inf
+        self._answered_bitmap = 0
         self._placements: FragmentHolders = dict(enumerate(cell.holders))
 
     def add_announcement(self, voter: int, vote_id: VoteId, announcer: int) -> None:
@@ -114,7 +118,8 @@ class DispersalTracker:
     def handle_receipts(self, sender: int, message: Receipts) -> None:
         if sender not in self._fragment_indices:
             raise RemoteProtocolError(f"peer {sender} is no holder of cell {self._cell.index}")
-        if (bit := 1 << self._fragment_indices[sender]) & self._absent_bitmap:
+        self._answered_bitmap |= (bit := 1 << self._fragment_indices[sender])
+        if bit & self._absent_bitmap:
             self._absent_bitmap ^= bit
             self._returned_bitmap |= bit
             self._return_time = self._clock.now
@@ -213,35 +218,36 @@ class DispersalTracker:
             self._outbox.send_message(announcer, request)
             self.request_time = self._clock.now
 
-    def request_returned_fragments(self, admitted: Admissions) -> None:
-        """After a heal, ask at once for the fragments that the returned holders have missed.
+    def record_receipt_request(self, voters: list[int]) -> None:
+        self._polled_voters, self._poll_time, self._answered_bitmap = voters, self._clock.now, 0
 
-        It moves no fragment to another holder, so it need not wait for the last of them.
+    def request_returned_fragments(self, admitted: Admissions, is_batch_due: bool) -> None:
+        """After a heal, ask for the fragments that the last batch of receipts shows as missing.
+
+        It moves no fragment to another holder, so it need not wait for the last one to return.
         """
         self._update_placements()
         holders, returned = self._cell.holders, self._returned_bitmap
         if returned.bit_count() <= len(holders) - self._cell.required_fragment_count:
             return
-        # The receipts of one batch arrive within this time.
-        if not self._clock.check_deadline(self._return_time + self._detector.hedge_timeout_seconds):
-            return
         if self._clock.now > self._return_time + self._timing.max_retry_delay_seconds:
             self._returned_bitmap = 0
             return
-        for voter in self.list_pending_voters(admitted):
+        deadline = self._poll_time + self._detector.hedge_timeout_seconds
+        if not (is_batch_due or self._clock.check_deadline(deadline)):
+            return
+        answered_bitmap = self._answered_bitmap & self._reachable_bitmap
+        for voter in set(self.list_pending_voters(admitted)).intersection(self._polled_voters):
             vote_id, announcer = self.uncommitted[voter]
             receipts = self._receipts[voter, vote_id]
-            bitmap = self._reachable_bitmap & ~self._absent_bitmap & ~receipts.requested_bitmap
-            bitmap &= ~self._get_durable_bitmap(receipts)
-            is_reported = (
-                self._clock.now >= receipts.progress_time + self._detector.hedge_timeout_seconds
-            )
-            if bitmap and receipts.own_bitmap and is_reported:
+            bitmap = answered_bitmap & ~receipts.requested_bitmap
+            if (bitmap := bitmap & ~self._get_durable_bitmap(receipts)) and receipts.own_bitmap:
                 receipts.requested_bitmap |= bitmap
                 receipts.progress_time = self.request_time = self._clock.now
                 placements = {i: holder for i, holder in enumerate(holders) if bitmap >> i & 1}
                 request = DispersalRequest(self._height, voter, vote_id, placements, NO_PEERS)
                 self._outbox.send_message(announcer, request)
+        self._polled_voters = []
 
     def hedge_last_votes(self, admitted: Admissions) -> None:
         """Ask once for the fragments that the cell's last votes lack, long before any suspicion.

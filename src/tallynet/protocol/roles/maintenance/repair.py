@@ -130,13 +130,13 @@ class Repair:
             self._labels.fetch_labels(request.round_number)
         self._labels.handle_request(sender, request, is_lost)
 
-    def check_timeouts(self) -> None:
+    def check_timeouts(self, is_voting: bool) -> None:
         if not self._has_share:
             return
         for backfill in self._backfills:
             backfill.check_timeouts()
         self._votes.check_timeouts()
-        self.silent_servers.check_timeouts()
+        self.silent_servers.check_timeouts(is_voting)
 
     def _list_lost_labels(self) -> list[int]:
         if self._has_share:

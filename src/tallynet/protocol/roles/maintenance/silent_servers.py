@@ -37,7 +37,7 @@ class SilentServers:
         self._votes = votes
         self._find_unreachable_peers = find_unreachable_peers
         self._request = PendingRequest(detector)
-        self._check_time = -math.inf
+        self._check_time = self._ping_time = -math.inf
         self._demand_time = -math.inf  # of the last status request, or change of the silent servers
         self._read_time = -math.inf  # of the last status request
         self._unlisted = NO_PEERS  # by the heartbeats, as of the last check
@@ -59,15 +59,16 @@ class SilentServers:
     def handle_decisions(self) -> None:
         self._cache = None
 
-    def check_timeouts(self) -> None:
+    def check_timeouts(self, is_voting: bool) -> None:
         """Ping the servers on which a round depends: in an idle network, no other message ends a
         suspicion, and a server may send its heartbeats to another root. The pings pause while
-        nothing changes and no client reads the status.
+        nothing changes and no client reads the status. They are rare while the round `is_voting`.
+        Otherwise the next servers follow each answer at once.
         """
         now, timing = self._clock.now, self._timing
         start_time = now - timing.failover_timeout_seconds
         has_answer = self._read_time >= start_time and self._pinged - self._detector.suspected
-        if now < self._check_time and not has_answer:  # otherwise the next servers follow at once
+        if now < self._check_time and (is_voting or not has_answer):
             return
         self._check_time, self._pinged = now + timing.retry_delay_seconds, NO_PEERS
         servers = self._find_unreachable_peers() & self._history.epoch.layout.placement.servers
@@ -77,8 +78,10 @@ class SilentServers:
             if peer != self._index and not self._detector.was_heard_since(peer, start_time)
         )
         _, peers = self._get_dependent_round()
-        if self._demand_time < start_time:
+        is_paced = is_voting and now < self._ping_time + timing.max_retry_delay_seconds
+        if self._demand_time < start_time or is_paced:
             return
+        self._ping_time = now
         pinged = sorted(peers, key=self._detector.get_ping_time)[:MAX_PINGED_COUNT]
         self._pinged = PeerSet.from_indices(pinged) & self._detector.suspected
         for peer in pinged:

@@ -13,7 +13,7 @@ from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.loss_reports import LossKind
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
-from tallynet.protocol.roles.proposer.supervisor import Supervisor
+from tallynet.protocol.roles.proposer.supervisor import Phase, Supervisor
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.membership.removal_policy import FleetState
 from tallynet.protocol.services.tallying.fold_driver import FoldDriver
@@ -81,7 +81,7 @@ class CheckpointPolicy:
             mark = Mark.CHECKPOINT_FOR_PHONES
         elif (cause := self._find_cause(fleet)) is None:
             self._polls.reset_timeout()
-        elif self._polls.check_timeout(fleet.reachable, self._timing.abort_timeout_seconds):
+        elif self._has_settled(cause, fleet):
             mark = cause
         if mark is not None:
             self._outbox.count_mark(mark)
@@ -93,6 +93,18 @@ class CheckpointPolicy:
                 or (mark is Mark.CHECKPOINT_FOR_SUM and not self._folds.is_recording_due)
             )
             self._supervisor.begin_checkpoint()
+
+    def _has_settled(self, cause: Mark, fleet: FleetState) -> bool:
+        """A checkpoint that has omitted a sum has already waited for the same peers."""
+        epoch, timeout = self._epoch, self._timing.abort_timeout_seconds
+        is_settled = self._polls.check_timeout(fleet.reachable, timeout)
+        if cause is not Mark.CHECKPOINT_FOR_SUM or not self._folds.is_recording_due:
+            return is_settled
+        if self._supervisor.is_voting:  # a burst shows only once all of its votes are announced
+            voting_time = self._supervisor.start_times[Phase.VOTING]
+            return is_settled and self._clock.now >= voting_time + timeout
+        is_sequel = epoch.height > epoch.round_height and fleet.reachable == epoch.layout.reachable
+        return is_settled or is_sequel
 
     def _is_height_full(self) -> bool:
         """The work of a cell's holders for each entry of its log grows with that log."""

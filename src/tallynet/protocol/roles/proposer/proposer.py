@@ -215,6 +215,7 @@ class Proposer:
         self._clock.schedule_tick()
         if not self.election.should_lead():
             self._leader = self._poll = None  # requests are repeated to the peer that does lead
+            self._is_blocked = False
             return
         self.supervisor.check_timeouts()
         if self.supervisor.is_voting:

@@ -11,6 +11,7 @@ from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
     DispersalSplit,
@@ -278,6 +279,11 @@ class Uploader:
             timeout = self._timing.takeover_delay_seconds if missed else math.inf
         elif delegate in request.unreachable:
             timeout = self._timing.takeover_delay_seconds
+            # The allowance for this peer's own slow upload would delay its suspicion by seconds.
+            start_time = self._clock.now - self._timing.ping_interval_seconds
+            is_silent = not self._detector.was_heard_since(delegate, start_time)
+            if is_silent and len(request.unreachable) >= MIN_SILENT_COUNT:
+                timeout = 0
         return is_leader_connected and self._clock.now >= self._arrival_time + timeout
 
     def _iterate_delegates(self, is_small: bool) -> Iterator[int]:

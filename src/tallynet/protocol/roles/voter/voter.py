@@ -274,8 +274,11 @@ class Voter:
         That is a quorum of the fleet, or of the cell's holders.
         """
         others = self._active_leaders - self._detector.suspected
-        if leader is None or leader not in self._denial_times:
+        if leader is None:
             return others
+        if leader not in self._denial_times:  # after a heal, requests would keep the others leading
+            is_active = leader in others
+            return others - PeerSet.from_indices(self._denial_times) if is_active else others
         delay = self._timing.takeover_delay_seconds  # each backup is asked for twice as long
         backup = self._detector.select_backup(
             self._incumbents.iterate_leaders(self._cell, self._epoch.height),

@@ -281,15 +281,17 @@ class Disperser:
         self._detector.adopt_suspicions(request.unreachable)
         # A fragment that may still be in transit is not sent again.
         delay = self._timing.pull_delay_seconds + self._detector.delays.find_max_delay(holders)
-        is_settled = not self._is_queued(dispersal) and (
-            self._clock.now >= dispersal.sent_time + delay
-        )
+        settled_time = self._clock.now - delay
         is_hedged = request.is_hedge and not self._is_queued(dispersal)
         for fragment_index, holder in request.placements.items():
             if fragment_index >= len(holders) or holder not in self._cell.rule.members:
                 raise RemoteProtocolError(
                     f"fragment_index {fragment_index} or holder {holder} is not in the cell"
                 )
+            is_settled = dispersal not in self._batch and all(
+                dispersal.sent_times.get((fragment_index, peer), settled_time) <= settled_time
+                for peer in (holder, holders[fragment_index])
+            )
             if not (is_settled or is_hedged or holders[fragment_index] in request.unreachable):
                 continue
             if holder != holders[fragment_index] and self._sender.queue_copy(

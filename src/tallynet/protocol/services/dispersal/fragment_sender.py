@@ -41,6 +41,8 @@ class Dispersal:
     unsent_indices: set[int] = field(default_factory=set)  # those that are left to its partner
     queued_count: int = 0
     sent_time: float = -math.inf  # when its last fragment has left the uplink, by the hint
+    # The same by (fragment index, holder); infinite while it is queued.
+    sent_times: dict[tuple[int, int], float] = field(default_factory=dict)
     copies: set[tuple[int, int]] = field(default_factory=set)  # (fragment index, other holder)
 
 
@@ -98,6 +100,7 @@ class FragmentSender:
         self, dispersal: Dispersal, fragment_index: int, holder: int, is_replica: bool = False
     ) -> None:
         dispersal.queued_count += 1
+        dispersal.sent_times[fragment_index, holder] = math.inf
         queue = self._replica_queue if is_replica else self._queue
         queue.setdefault(holder, []).append((dispersal, fragment_index))
 
@@ -164,9 +167,9 @@ class FragmentSender:
                 probe.add_message(holder, byte_count)
             unpaced_bytes = 0 if is_thin else max(0, len(fragments[-1].data) - INITIAL_WINDOW_BYTES)
             self._idle_time += (byte_count - unpaced_bytes) * seconds_per_byte
-            for dispersal, _ in items:
+            for dispersal, index in items:
                 dispersal.queued_count -= 1
-                dispersal.sent_time = self._idle_time
+                dispersal.sent_time = dispersal.sent_times[index, holder] = self._idle_time
         if queue and not self._is_step_scheduled:
             self._is_step_scheduled = True
             self._clock.call_at(self._idle_time - SHORT_BURST_SECONDS / 2, self._continue_sending)

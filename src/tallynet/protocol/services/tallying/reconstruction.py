@@ -133,6 +133,8 @@ class FragmentReconstruction:
         self._sources[key] = source
         # On a slow link, the fragment may still be in transit from its dispersal.
         is_late = self._clock.now >= request_time + self._detector.delays.get_delay(source)
+        if cell.holders[fragment_index] != self._index:  # unless it went to a holder that is gone
+            is_late |= self._store.get_closed_set(cell.index) is not None
         if self._detector.watch_peer(source) and is_late and restore.is_due(source, fragment_index):
             request = RestoreRequest(
                 self._store.current_height,

@@ -141,7 +141,8 @@ class VoteStore:
         detector, iterator, allows_hedges = self._detector, iter(candidates), self.allows_hedges
         if (first := next(iterator, None)) is None:
             return None
-        if not (detector.watch_peer(first) or self._is_absent(first, wait_start, absent)):
+        is_reachable = detector.watch_peer(first, is_optional=first in absent)
+        if not (is_reachable or self._is_absent(first, wait_start, absent)):
             return first
         candidates = itertools.chain([first], iterator)
         return detector.select_substitute(
@@ -402,7 +403,9 @@ class VoteStore:
             self.add_closed_set(cell_index, closed_set)
 
     def _is_absent(self, peer: int, wait_start: float, absent: PeerSet) -> bool:
-        if peer in absent or self._detector.has_failed_since(peer, wait_start):
+        # No partition explains a refused connection.
+        is_gone = peer in absent or peer in self._detector.refusing
+        if is_gone or self._detector.has_failed_since(peer, wait_start):
             return True
         current = self._history.epoch
         if self.epoch.height < current.height and peer not in current.layout.reachable:
