@@ -106,6 +106,11 @@ def expire_participant(history: FleetHistory) -> None:
     final.expired.add(max(final.participants))
 
 
+def expect_overload(history: FleetHistory) -> None:
+    history.events["run"][0]["scenario"]["gateway_weight_ratio"] = 0.5
+    history.events["phone"] = [e for e in history.events["phone"] if e.get("code") != "overloaded"]
+
+
 # By the rule that each must violate.
 MUTATIONS: dict[str, Callable[[FleetHistory], object]] = {
     "labels_differ": mutations.change_labels_of_one_peer,
@@ -122,6 +127,7 @@ MUTATIONS: dict[str, Callable[[FleetHistory], object]] = {
     "round_missing": mutations.delete_records,
     "participant_repeated": repeat_participant,
     "stale_after_restart": serve_old_state_after_restart,
+    "overload_not_exercised": expect_overload,
     "right_task_refused": refuse_right_task,
     "tally_kept_too_long": serve_expired_tally,
     "order_left_pending": delay_verdict,

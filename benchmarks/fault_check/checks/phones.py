@@ -145,7 +145,14 @@ def check_confirmations(history: FleetHistory) -> Violations:
             yield "final_before_confirmations", f"round {number}: {len(peers)} of {required}"
 
 
+def check_overload(history: FleetHistory) -> Violations:
+    is_refused = any(event.get("code") == "overloaded" for event in history.events["phone"])
+    if history.scenario.gateway_weight_ratio < 1 and not is_refused:
+        yield "overload_not_exercised", "no gateway has answered `overloaded`"
+
+
 CHECKS = (
+    check_overload,
     check_answers,
     check_results,
     check_receipts,
