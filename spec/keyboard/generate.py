@@ -6,6 +6,7 @@ from unittest import mock
 
 import numpy as np
 from icu4py.breakers import WordBreaker
+from msgspec.structs import astuple
 
 from tallynet.learning.keyboard import words
 from tallynet.learning.keyboard.label_log import LabelLog, select_probes
@@ -83,7 +84,8 @@ def write_task(directory):
 
 def list_word_cases():
     for name, line in LINES.items():
-        keys, forms, is_plain, is_forced = zip(*words.split_typed_words(line), strict=True)
+        rows = map(astuple, words.split_typed_words(line))
+        keys, forms, is_plain, is_forced = zip(*rows, strict=True)
         flags = {"is_plain": np.int8(is_plain), "has_forced_case": np.int8(is_forced)}
         yield {"case": name, "line": line, "keys": keys, "forms": forms, **flags}
 
@@ -145,8 +147,8 @@ def generate_files():
     def record_segments(text, locale):
         return segments.setdefault(text, list(WordBreaker(text, locale)))
 
-    words._split_cached_chunk.cache_clear()
-    with mock.patch.object(words, "WordBreaker", record_segments):
+    split_chunk = words._split_general_chunk  # it segments every chunk, and has no cache
+    with mock.patch.multiple(words, WordBreaker=record_segments, _split_cached_chunk=split_chunk):
         texts = [generate_messages(1, 150) + "Privateword privateword\n" * 2]
         texts += [generate_messages(seed, 60) + SLANG for seed in range(2, 9)]
         texts[0] += "that was zonkish\nsee mcfly\n" * 3 + " ".join(["w1 w2 w3"] * 40) + "\n"

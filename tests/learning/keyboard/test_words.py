@@ -1,10 +1,12 @@
 """A suggestion is spelled as people type it, and completes a word that is being composed."""
 
+import itertools
+
 import pytest
 
 from tallynet.learning.keyboard.learner import Keyboard
 from tallynet.learning.keyboard.task import read_task
-from tallynet.learning.keyboard.words import split_typed_words
+from tallynet.learning.keyboard.words import _split_chunk, _split_general_chunk, split_typed_words
 from tests.learning.keyboard.support import create_keyboards, create_task, suggest_words, write_file
 
 # A word, and states of it while it is typed.
@@ -118,3 +120,17 @@ def test_words_that_differ_in_a_letter_stay_apart(tmp_path):
     words = {"sık", "sik", "Maße", "Masse", "schon", "schön"}
     (keyboard,) = create_keyboards(tmp_path, create_task(tmp_path, f"x {' '.join(words)}"), [""])
     assert set(suggest_words(keyboard, "x", 9)) == {"x", *words}
+
+
+@pytest.mark.parametrize("starts_sentence", [False, True])
+def test_simple_chunk_is_split_like_any_other(starts_sentence):
+    closings = [
+        "".join(marks) for size in range(5) for marks in itertools.product('.!?,;:")', repeat=size)
+    ]
+    chunks = [
+        *map("".join, itertools.product(["", '("'], ["I", "Don't"], closings)),
+        *map("".join, itertools.product(['"', "("], ["USA", "l'A"], ["", ".", ","])),
+    ]
+    for chunk in chunks:
+        expected = _split_general_chunk(chunk, starts_sentence)
+        assert _split_chunk(chunk, starts_sentence) == expected, chunk

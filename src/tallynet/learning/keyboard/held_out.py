@@ -5,6 +5,7 @@ assignment. The hash includes the number of earlier copies, so a frequent phrase
 """
 
 import hashlib
+import itertools
 import zlib
 from collections import Counter
 from typing import NamedTuple
@@ -84,8 +85,9 @@ def count_positionally_voted_tokens(text: Text) -> int:
 
 
 def _list_messages(text: Text) -> list[bytes]:
-    messages = np.split(text.tokens, np.flatnonzero(text.tokens == START_CLASS))[1:]
-    return [" ".join([text.words[token] for token in m.tolist()]).encode() for m in messages]
+    words = np.array(text.words, object)[text.tokens].tolist()
+    bounds = [*np.flatnonzero(text.tokens == START_CLASS).tolist(), len(words)]
+    return [" ".join(words[start:stop]).encode() for start, stop in itertools.pairwise(bounds)]
 
 
 def _compute_checksum(message: bytes) -> int:

@@ -6,12 +6,13 @@ lookbehinds must therefore be bounded.
 """
 
 import functools
+import re
 import unicodedata
 from collections.abc import Iterator
-from typing import NamedTuple
 
 import regex
 from icu4py.breakers import WordBreaker
+from msgspec import Struct
 
 from tallynet.learning.keyboard.emoji import EMOJI_PATTERN, qualify_emoji
 
@@ -44,10 +45,14 @@ _PLAIN_CHUNK_PATTERN = regex.compile(
     rf"(?:(?:(?<={_UNSPACED_LETTER})(?:,|(?!\p{{ASCII}})[{_OPENING}{_CLOSING}])++"
     rf'|(?<=\p{{Hebrew}})"){_PLAIN_WORD})*+)?[{_CLOSING}]*+'
 )
+# One plain word and its punctuation, which need no segmentation.
+_SIMPLE_CHUNK_PATTERN = re.compile(r"""["(]*([A-Za-z]+(?:'[A-Za-z]+)?)([.!?,;:")]{0,4})""")
 _PASSPHRASE_PATTERN = regex.compile(rf"[{_HYPHENS}][^{_HYPHENS}]*+[{_HYPHENS}]")
 
 
-class TypedWord(NamedTuple):
+class TypedWord(Struct, frozen=True, gc=False, cache_hash=True):
+    """A text has many of these, and each occurrence is hashed. A `NamedTuple` is slower."""
+
     key: str
     form: str
     # Whether the text between the spaces around it has only letters, emoji, and the punctuation of
@@ -89,8 +94,14 @@ def split_word_keys(line: str) -> list[str]:
 
 def _split_chunk(chunk: str, starts_sentence: bool) -> tuple[tuple[TypedWord, ...], bool]:
     """Return the words of `chunk`, and whether the next chunk starts a sentence."""
-    if chunk.isascii() and chunk.isalpha():  # the same result, faster
-        return (TypedWord(chunk.lower(), chunk, True, starts_sentence),), False
+    if (match := _SIMPLE_CHUNK_PATTERN.fullmatch(chunk)) is None:
+        return _split_general_chunk(chunk, starts_sentence)
+    form, closing = match.groups()  # the same result, faster
+    ends_sentence = closing.rstrip('")').endswith((".", "!", "?"))
+    return (TypedWord(form.lower(), form, True, starts_sentence),), ends_sentence
+
+
+def _split_general_chunk(chunk: str, starts_sentence: bool) -> tuple[tuple[TypedWord, ...], bool]:
     parts = EMOJI_PATTERN.split(_LAYOUT_PATTERN.sub("", chunk))  # emoji have the odd indices
     text = "\u200b".join(parts[::2])
     is_plain = (
