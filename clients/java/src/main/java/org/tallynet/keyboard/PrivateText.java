@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -38,8 +39,9 @@ final class PrivateText {
         Map<String, Integer> tokensByKey = new HashMap<>();
         for (String word : words) tokensByKey.put(word, tokensByKey.size());
         List<List<TypedWord>> messages = new ArrayList<>();
+        Words.Splitter splitter = new Words.Splitter(segmenter);
         for (String line : lines) {
-            List<TypedWord> message = Words.splitMessage(line, segmenter);
+            List<TypedWord> message = splitter.splitMessage(line);
             for (TypedWord word : message) {
                 if (tokensByKey.putIfAbsent(word.key, words.size()) == null) words.add(word.key);
             }
@@ -68,15 +70,18 @@ final class PrivateText {
                 Comparator.<TypedWord, Boolean>comparing(word -> !word.hasForcedCase)
                         .thenComparing(word -> counts.get(identifyForm(word)))
                         .thenComparing(word -> word.form, Words::compareCodePoints);
-        Map<String, TypedWord> forms = new HashMap<>();
+        Map<TypedWord, int[]> occurrenceCounts = new IdentityHashMap<>();
         for (List<TypedWord> message : messages) {
-            for (TypedWord word : message) {
-                if (isPlainOnly && !word.isPlain) continue;
-                counts.merge(identifyForm(word), 1, Integer::sum);
-                forms.merge(word.key, word,
-                        (best, next) -> order.compare(best, next) < 0 ? next : best);
-            }
+            for (TypedWord word : message)
+                occurrenceCounts.computeIfAbsent(word, absent -> new int[1])[0]++;
         }
+        Map<String, TypedWord> forms = new HashMap<>();
+        occurrenceCounts.forEach((word, count) -> {
+            if (isPlainOnly && !word.isPlain) return;
+            counts.merge(identifyForm(word), count[0], Integer::sum);
+            forms.merge(
+                    word.key, word, (best, next) -> order.compare(best, next) < 0 ? next : best);
+        });
         return forms;
     }
 

@@ -4,8 +4,10 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,16 +20,43 @@ final class Words {
 
     private Words() {}
 
-    static List<TypedWord> splitMessage(String message, WordSegmenter segmenter) {
-        List<TypedWord> words = new ArrayList<>();
-        boolean isUpperCase = hasOnlyCase(message, Character::isUpperCase);
-        boolean startsSentence = true;
-        for (String chunk : Tables.SPACE.split(message)) {
-            if (!chunk.isEmpty()) {
-                startsSentence = splitChunk(chunk, startsSentence || isUpperCase, segmenter, words);
-            }
+    /** Splits each distinct chunk once. Its occurrences then share their {@link TypedWord}s. */
+    static final class Splitter {
+        private final WordSegmenter segmenter;
+        private final Map<String, Chunk> firstChunks = new HashMap<>(); // of a sentence
+        private final Map<String, Chunk> otherChunks = new HashMap<>();
+
+        Splitter(WordSegmenter segmenter) {
+            this.segmenter = segmenter;
         }
-        return words;
+
+        List<TypedWord> splitMessage(String message) {
+            List<TypedWord> words = new ArrayList<>();
+            boolean isUpperCase = hasOnlyCase(message, Character::isUpperCase);
+            boolean startsSentence = true;
+            for (String text : Tables.SPACE.split(message)) {
+                if (text.isEmpty()) continue;
+                boolean isFirst = startsSentence || isUpperCase;
+                Map<String, Chunk> chunks = isFirst ? firstChunks : otherChunks;
+                Chunk chunk = chunks.computeIfAbsent(text, t -> new Chunk(t, isFirst, segmenter));
+                words.addAll(chunk.words);
+                startsSentence = chunk.precedesSentence;
+            }
+            return words;
+        }
+    }
+
+    private static final class Chunk {
+        final List<TypedWord> words = new ArrayList<>(1);
+        final boolean precedesSentence;
+
+        Chunk(String text, boolean startsSentence, WordSegmenter segmenter) {
+            precedesSentence = splitChunk(text, startsSentence, segmenter, words);
+        }
+    }
+
+    static List<TypedWord> splitMessage(String message, WordSegmenter segmenter) {
+        return new Splitter(segmenter).splitMessage(message);
     }
 
     static String normalizeWord(String form) {

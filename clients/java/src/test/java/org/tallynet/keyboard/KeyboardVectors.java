@@ -36,6 +36,7 @@ public final class KeyboardVectors {
     public static void main(String[] arguments) throws IOException {
         KeyboardVectors vectors = new KeyboardVectors(Paths.get(arguments[0]));
         vectors.checkWords();
+        vectors.checkRepeatedChunks();
         vectors.checkPrefixes();
         vectors.checkRounds();
         vectors.checkRefusals();
@@ -53,6 +54,20 @@ public final class KeyboardVectors {
         List<TypedWord> words = Words.splitMessage("(It's a week-end!)", WordSegmenter.PLATFORM);
         checkField(Collections.singletonMap("keys", "it's a week-end"), "keys", words,
                 word -> word.key);
+    }
+
+    /** A chunk is segmented once at the start of a sentence, and once elsewhere. */
+    private void checkRepeatedChunks() {
+        List<String> segmented = new ArrayList<>();
+        Words.Splitter splitter = new Words.Splitter(text -> {
+            segmented.add(text);
+            return WordSegmenter.PLATFORM.splitText(text);
+        });
+        splitter.splitMessage("go go go.");
+        List<TypedWord> words = splitter.splitMessage("go go. go go");
+        checkField(Collections.singletonMap("has_forced_case", "1 0 1 0"), "has_forced_case", words,
+                word -> word.hasForcedCase ? "1" : "0");
+        checkField(Collections.singletonMap("texts", "go go go."), "texts", segmented, t -> t);
     }
 
     private void checkPrefixes() throws IOException {
