@@ -3,7 +3,13 @@
 import numpy as np
 import pytest
 
-from tallynet.tally.entropy import Stream, accumulate_gaps, decode_streams, encode_streams
+from tallynet.tally.entropy import (
+    Stream,
+    accumulate_gaps,
+    compute_bit_lengths,
+    decode_streams,
+    encode_streams,
+)
 from tallynet.tally.vector import DecodeError
 
 Field = tuple[int, int]  # value and width
@@ -78,3 +84,11 @@ def test_gaps_whose_sum_overflows_are_rejected() -> None:
     gaps = Stream(np.full(2**16, 2**48 - 1), np.array([0, 2**16]))
     with pytest.raises(DecodeError, match="exceed their range"):
         accumulate_gaps(gaps, 0, 100)
+
+
+@pytest.mark.parametrize(("dtype", "max_length"), [(np.int16, 15), (np.int32, 31), (np.int64, 52)])
+def test_bit_lengths_are_exact_around_each_power_of_two(dtype: type, max_length: int) -> None:
+    values = [2**length + offset for length in range(max_length) for offset in (-1, 0, 1)]
+    values.append(2**max_length - 1)
+    actual = compute_bit_lengths(np.array(values, dtype))
+    assert actual.tolist() == [value.bit_length() for value in values]

@@ -217,4 +217,9 @@ def accumulate_gaps(
 
 
 def compute_bit_lengths(values: Integers) -> Integers:
-    return np.frexp(values)[1]  # Exact, since the values are below 2^53.
+    """`values` must be 0 to 2^52 - 1. Without AVX-512, `np.frexp` takes over three times as long."""
+    exponents = np.add(values, 0.5, dtype=np.float64).view(np.int64)
+    exponents >>= 52
+    lengths = exponents.astype(np.int32)
+    lengths -= 1022  # the biased exponent of 0.5
+    return lengths
