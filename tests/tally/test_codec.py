@@ -157,3 +157,10 @@ def test_invalid_arguments_are_rejected() -> None:
         codec.decode_slices([])
     with pytest.raises(ValueError, match="the limits are"):
         VectorCodec(3, MAXIMUM_CLASS_COUNT + 1, None)
+
+
+def test_slices_of_a_whole_job_are_counted() -> None:
+    votes = np.random.default_rng(0).integers(-1, 3, (300, 16_000), np.int32)
+    codec = VectorCodec(16_000, 32_000, votes[0])
+    slices = [codec.encode_slices(vote, 1)[0] for vote in votes]
+    assert codec.count_slices(slices, 0, 16_000) == count_votes(votes, 0)

@@ -20,6 +20,8 @@ from tallynet.tally.vector import (
 # The arrays of a larger batch cost more in page faults and cache misses than the calls they save.
 _BATCH_BYTES = 24_000
 _BATCH_PROBE_COUNT = 2**18
+# So many batches reuse each other's memory, and are faster at twice the size.
+_MIN_DOUBLED_BATCH_COUNT = 16
 
 
 class SliceBuffer:
@@ -47,6 +49,8 @@ class SliceBuffer:
         match_counts = self._match_counts + len(messages)
         byte_count, probe_count = sum(map(len, messages)), len(messages) * row_count
         batch_count = 1 + max(byte_count // _BATCH_BYTES, probe_count // _BATCH_PROBE_COUNT)
+        if batch_count >= _MIN_DOUBLED_BATCH_COUNT:
+            batch_count //= 2
         bounds = split_range(0, len(messages), min(batch_count, len(messages))) if messages else []
         for first, last in pairwise(bounds):
             boundaries = np.arange(last - first + 1) * row_count
