@@ -217,7 +217,7 @@ def accumulate_gaps(
 
 
 def compute_bit_lengths(values: Integers) -> Integers:
-    """`values` must be 0 to 2^52 - 1. Without AVX-512, `np.frexp` takes over three times as long."""
+    """`values` must be 0 to 2^52 - 1. Without AVX-512, `np.frexp` is three times slower."""
     exponents = np.add(values, 0.5, dtype=np.float64).view(np.int64)
     exponents >>= 52
     lengths = exponents.astype(np.int32)
