@@ -7,6 +7,7 @@
   A new process without any gateway's status also knew of no order, so its learner could stop if an order had raised the minimum to that of its task.
 - **Fix:** A running phone asks for the next round's settings in each `GET /v1/state`, and stores them in the same write as the result. Its status takes every setting from there.
   That costs about 550 bytes for each such request, and nothing for a phone that only visits. Without stored settings, as after a recovery, it is not ready.
+  The recorded check (seed 7085) then saw a wiped phone report round 0 with a gateway's newer settings for 0.3 s. Without stored settings, it now reports round 0 and those of the genesis.
 - **Rejected:** Signing `averaged_probe_count` in the result, which changes both phone libraries and leaves five other settings stale. Reporting `catching_up` without a gateway's status of the round:
   that status is fetched on demand, so nearly every isolated phone would report it.
 - **Test:** `test_status_has_the_settings_of_its_round_without_any_status_of_a_gateway` in `tests/changes/test_running_phone.py`.

@@ -9,16 +9,23 @@ import pytest
 from tallynet.client import NotFinalError, WrongTaskError
 from tallynet.cluster.manifest import load_cluster
 from tallynet.embedding import EmbeddedPeer
-from tallynet.phone import api
+from tallynet.phone import api, visit
 from tallynet.phone.platform import ServerError
 from tests.cli.networks import create_network
-from tests.cluster.support import CLASS_COUNT, HANG_TIMEOUT_SECONDS, PROBE_COUNT, run_command
+from tests.cluster.support import (
+    CLASS_COUNT,
+    HANG_TIMEOUT_SECONDS,
+    PROBE_COUNT,
+    run_command,
+    wait_until,
+)
 
 
 @pytest.fixture
-def fleet(tmp_path, free_ports):
+def fleet(request, tmp_path, free_ports):
     """Yield the directories that an order takes, and the clients of the server and the phone."""
-    create_network(tmp_path, free_ports, 1, 2, "--task-digest=first", "--minimum-label-votes=2")
+    options = ("--task-digest=first", "--minimum-label-votes=2")
+    create_network(tmp_path, free_ports, 1, getattr(request, "param", 2), *options)
     cluster = load_cluster(directory := tmp_path / "network")
     try:
         run_command("cluster", "start", directory, "--peer=0")
@@ -129,3 +136,24 @@ def test_status_has_the_settings_of_its_round_without_any_status_of_a_gateway(fl
     )
     assert (status.task_digest, status.averaged_probe_count) == ("second", 3)
     assert (status.minimum_label_votes, status.straggler_timeout_seconds) == (2, 7)
+
+
+@pytest.mark.parametrize("fleet", [3], indirect=True)
+def test_new_phone_reports_the_settings_of_round_1_until_it_has_a_result(fleet, monkeypatch):
+    """api-620. The status of its gateway has those of a later round."""
+    directories, clients = fleet
+    run_command("settings", "set", *directories, "--straggler-timeout=7")
+    run_round(clients)
+    assert clients[1].get_status().straggler_timeout_seconds == 7
+
+    async def lose_request(*_):
+        raise ServerError("no_answer", "the connection has failed")
+
+    monkeypatch.setattr(visit, "fetch_state", lose_request)
+    with EmbeddedPeer(directories[0] / "peers/0002") as phone:
+        wait_until(lambda: phone.client.get_status().key_sequence)  # only a gateway knows it
+        status = phone.client.get_status()
+
+    assert (status.state, status.last_final_round) == ("catching_up", 0)
+    first_settings = clients[0].get_settings(1).settings
+    assert status.straggler_timeout_seconds == first_settings.straggler_timeout_seconds != 7

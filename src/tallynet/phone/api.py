@@ -176,9 +176,10 @@ class PhoneRoutes:
         else:
             if not self._is_status_current(phone):
                 status = replace(status, pace=Pace(), accuracy=None)
-            if (settings := phone.state.open_settings) is not None:
-                status = replace(status, **select_status_settings(settings))
             status = adapt_status(status, phone, self._is_connected)
+            if (settings := phone.state.open_settings) is None:  # it knows only those of round 1
+                status = replace(status, last_final_round=0, first_missing_round=1)
+            status = replace(status, **select_status_settings(settings or self._settings))
         error = status.progress.reason if status.cause == "storage_failing" else None
         erased_round = status.last_final_round  # a phone stores no other peer's vote
         status = replace(
