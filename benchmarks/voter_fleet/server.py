@@ -77,7 +77,8 @@ class Supervisor:
     def run_server(self) -> None:
         """Write the record once the load has ended, and serve the others until SIGTERM."""
         for number in (signal.SIGTERM, signal.SIGINT):
-            signal.signal(number, lambda *_: self._stopped.set())
+            # The interrupted thread may hold the event's lock.
+            signal.signal(number, lambda *_: threading.Thread(target=self._stopped.set).start())
         targets = [(self._sample_usage, ()), (self._poll_status, ())]
         if self._index == 0 and self._plan.schedule.initial_registration == "import":
             network = Network(self._plan)
@@ -97,7 +98,9 @@ class Supervisor:
             self._read_rounds()
             write_record(self._output / f"server-{self._index}.record", self._record)
             print(f"server {self._index} has written its record", flush=True)
-            self._stopped.wait()
+            # A signal that reaches another thread interrupts no wait of this one.
+            while not self._stopped.wait(POLL_SECONDS):
+                pass
         finally:
             self._stopped.set()
             for thread in threads:
