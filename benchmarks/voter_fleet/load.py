@@ -70,7 +70,9 @@ class Shard:
             for start_time, peak, voter, may_vote in self._iterate_arrivals():
                 if stop_path.exists():  # noqa: ASYNC240
                     break
-                await asyncio.sleep(max(0.0, start_time - time.time()))
+                # One start for each iteration of a busy loop would lower the offered rate.
+                if (delay := start_time - time.time()) > 0:
+                    await asyncio.sleep(delay)
                 lag_seconds = time.time() - start_time
                 self._max_start_lag_seconds = max(self._max_start_lag_seconds, lag_seconds)
                 if voter is not None and voter not in self._visits:
