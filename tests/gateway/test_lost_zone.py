@@ -1,4 +1,4 @@
-"""Servers that have lost a third of their number rebuild its slices a batch of votes at a time.
+"""The work that lost or slow servers cause in a large round: rebuilds, and repeated counts.
 
 The simulator compares each tally with its own.
 """
@@ -21,6 +21,8 @@ from tallynet.protocol.messages.tallying import (
 )
 from tallynet.protocol.services.tallying import batch_rebuilder, fragment_store
 from tallynet.protocol.services.tallying.slice_counter import SliceCounter
+from tallynet.protocol.services.tallying.stored_sums import PendingTally
+from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tests.gateway.simulated import Fleet
 from tests.simulation.support import (
     count_sent_messages,
@@ -46,6 +48,18 @@ def lose_zone(is_listed):
 
 def count_rebuild_requests(counts):
     return counts[RestoreRequest] + counts[FragmentsRequest] + counts[FragmentBatchRequest]
+
+
+def record_counted_votes(monkeypatch):
+    """Return a list that gets a vote each time that one of its slices is counted."""
+    counted_votes, read_slices = [], SliceCounter._read_uncounted_slices
+
+    def record_slices(counter, votes):
+        counted_votes.extend(votes)
+        return read_slices(counter, votes)
+
+    monkeypatch.setattr(SliceCounter, "_read_uncounted_slices", record_slices)
+    return counted_votes
 
 
 def finish_round(fleet, servers):
@@ -83,24 +97,33 @@ def test_holder_with_a_new_disk_rebuilds_its_slice_in_batches():
 
 @pytest.mark.xfail(strict=True, reason="folds: a running sum is only in its executor's memory")
 def test_lost_server_causes_no_recount_of_the_slices_of_other_servers(monkeypatch):
-    fleet, read_votes = Fleet(9, PHONE_COUNT), []
+    fleet = Fleet(9, PHONE_COUNT)
     for phones in (fleet.phones[:300], fleet.phones[300:EARLY_VOTE_COUNT]):
         fleet.submit_votes(phones, 1)
         request_checkpoint(fleet.simulation)
         fleet.advance_time(30)
     lost_server = fleet.simulation.chain.epoch.layout.cells[0].holders[-1]  # it has only parity
-    read_slices = SliceCounter._read_uncounted_slices
-
-    def record_slices(counter, votes):
-        read_votes.extend(votes)
-        return read_slices(counter, votes)
-
-    monkeypatch.setattr(SliceCounter, "_read_uncounted_slices", record_slices)
+    counted_votes = record_counted_votes(monkeypatch)
     fleet.simulation.stop_peers([lost_server])
 
     finish_round(fleet, [server for server in fleet.servers if server != lost_server])
 
-    assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in read_votes) == 0
+    assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in counted_votes) == 0
+
+
+def test_running_sums_that_were_behind_cause_no_recount(monkeypatch):
+    fleet = Fleet(9, PHONE_COUNT)
+    monkeypatch.setattr(TaskRunner, "demand_batch_rows", lambda *_: PendingTally())
+    for start in range(0, EARLY_VOTE_COUNT, 80):
+        fleet.submit_votes(fleet.phones[start : start + 80], 1)
+        request_checkpoint(fleet.simulation)
+    fleet.advance_time(60)
+    monkeypatch.undo()
+    counted_votes = record_counted_votes(monkeypatch)
+
+    finish_round(fleet, fleet.servers)
+
+    assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in counted_votes) == 0
 
 
 def test_requests_without_an_answer_are_for_a_bounded_number_of_votes(monkeypatch):

@@ -51,6 +51,9 @@ from tallynet.tally.paged_tally import PagedTally
 
 # Without a limit, reading or folding many tallies keeps each in memory for its whole lease.
 MAX_FINISHED_HEIGHT_COUNT = 3
+# Running sums demand one batch at a time. While they are behind, this many later ones keep their
+# counts: a slow holder that had to count each batch twice would never catch up.
+MAX_AWAITED_HEIGHT_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -274,6 +277,8 @@ class HeightStates:
         self._work.check_timeouts()
         self.stored_sums.check_timeouts()
         self._ledger_sums.check_timeouts()
+        for height in self._list_awaited_heights():
+            self.get_store(height)  # it renews the lease
         for height, store in list(self._stores.items()):
             if height not in self._stores:  # the demand for another height has displaced it
                 continue
@@ -357,12 +362,18 @@ class HeightStates:
             if height < history.get_last_height(history.first_retained_round):
                 del self._collected_ids[height, cell_index]
 
+    def _list_awaited_heights(self) -> list[int]:
+        """The other executors of running sums are probably as far behind as this peer."""
+        heights = self._ledger_sums.list_awaited_heights()[:MAX_AWAITED_HEIGHT_COUNT]
+        return [height for height in heights if height in self._counts]
+
     def _unload_finished_heights(self) -> None:
         """Keep those that were used last. A later request computes the others again."""
+        kept_heights = {self._history.height, *self._list_awaited_heights()}
         heights = [
             height
             for height, store in self._stores.items()
-            if height != self._history.height
+            if height not in kept_heights
             and not store.is_fetching
             and (height not in self._height_states or self._height_states[height].is_finished)
         ]

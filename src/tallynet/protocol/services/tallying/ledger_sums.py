@@ -103,6 +103,14 @@ class LedgerSums:
             state.work.submit_steps(self._store_total(state, batch_count, [*addends, tally]))
         return state.totals[target]
 
+    def list_awaited_heights(self) -> list[int]:
+        """Return those of the open round's batches that an own part lacks, the oldest first."""
+        ledger = self._history.epoch.ledger
+        target, sums = count_batches(ledger), self._sums
+        bases = (sums[key].find_base(target) for key in self._unfinished_keys if key in sums)
+        first_index = max(0, min(bases, default=target) - ledger.summed_batch_count)
+        return [batch.height for batch in ledger.batches[first_index:]]
+
     def check_timeouts(self) -> None:
         if self._height != self._history.height:
             self._height, self._unfinished_keys = self._history.height, self._list_own_keys()
