@@ -93,3 +93,5 @@ Three waits grew from 9 to 10 s: the bootstrap, a restarted leader's wait for it
 The voter protocol fixes the phones' values, so `outage_timeout`, `ping_timeout` and `demand_lease` can no longer change freely.
 
 Merging `close_delay` into `ping_interval` was tried and dropped: four fault tests set it to 200 s, which no ping interval allows.
+
+The simulator ran about 680 seeds from 100,000 before and after the merge; more did not fit the busy machine. Seed 100,623 failed the liveness check in both, and no other seed failed.
