@@ -2,9 +2,13 @@
 
 from collections import defaultdict
 
+import pytest
+
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.messages.dispersal import StoreFragments, UploadRequest
 from tallynet.protocol.messages.tallying import RestoreRequest, TaskResult
+from tallynet.protocol.roles.gateway.results import COLD_READ_BURST
+from tallynet.protocol.roles.gateway.vote_id_index import INDEXED_ROUND_COUNT
 from tallynet.protocol.roles.holder import slice_standby
 from tallynet.protocol.services.tallying import batch_rebuilder
 from tests.gateway.simulated import Fleet
@@ -127,3 +131,27 @@ def test_checkpoint_far_below_the_quorum_elects_no_labels():
 
     assert results
     assert all(result.subject_height < result.height for result in results)
+
+
+@pytest.mark.parametrize(
+    "final_round_count",
+    [
+        INDEXED_ROUND_COUNT,
+        pytest.param(
+            INDEXED_ROUND_COUNT + 1,
+            marks=pytest.mark.xfail(strict=True, reason="zone-cut: older vote ids have no index"),
+        ),
+    ],
+)
+def test_phones_that_return_together_can_confirm_the_round_of_their_votes(final_round_count):
+    fleet = Fleet(server_count=3, phone_count=130)
+    returning, others = fleet.phones[: COLD_READ_BURST + 10], fleet.phones[COLD_READ_BURST + 10 :]
+    fleet.submit_votes(returning, 1)
+    fleet.run_round(1, others)
+    fleet.fetch_results(returning, 1)
+    for round_number in range(2, final_round_count + 1):
+        fleet.run_round(round_number, others)
+
+    replies = fleet.send_requests([(phone, 0, phone.build_confirmation(1)) for phone in returning])
+
+    assert {reply.code for reply in replies} == {"200"}
