@@ -29,7 +29,6 @@ The run was ended there. It was not checked, since that build wrote its records 
 ## Run 2, on `faf4cbf5`, seed 9702: exact, with two misses
 
 All four rounds were final in 40 minutes, with 2,500,568 votes and no abort. Every check passed, including each row of each tally, which had 321 to 335 million entries.
-[million.jsonl](../../benchmarks/results/million.jsonl) has the output.
 
 | | measured | target |
 | --- | --- | --- |
@@ -67,3 +66,65 @@ is spread over messages. Several logs were not built. They would divide the lead
 
 With [batched rebuilds and a budget that follows the load](zone-cut.md), do visits stay within 30 s during the cut, and does round 1 decide within 10 s? Do the servers keep their throughput at three times the peak, and recover by themselves?
 Nine local servers could not answer that: on shared cores the phones' processes saturate before the servers' event loops do. The cluster is the same as before.
+
+## Run 3, on `eaccc4d0`, seed 9921
+
+The cut and the first decision now meet their targets, and the servers survive the overload. Round 4 missed two targets. All four rounds were exact, with 2,498,598 votes and no abort.
+[Sizing](../../docs/sizing.md#measured-with-1000000-phones) has the figures, and [million.jsonl](../../benchmarks/results/million.jsonl) the output. The build also had the [cheaper gateway](gateway-cost.md), so no gain here belongs to one change.
+Each main process logged its counting backlog every 5 s, and was sampled 25 times a second. The cluster was held for 43 minutes, which is 75 core-hours.
+
+### Where the time goes
+
+**The run took 2,333 s. The limit is 35 s**: 1 ms for each vote, the [roofline](voter-fleet.md) of one copy without confirmations, on 72 cores. Three bounds lie between those:
+
+| bound | seconds | how it is counted |
+| --- | ---: | --- |
+| This build's CPU time, on all cores | 590 | 42,255 core-seconds / 72 |
+| The schedule | 1,190 and more | 4.8 million visits at its highest rate of 4,000 a second. Peaks and the last votes of each round have a quarter of that. |
+| This build's event loops | 1,540 | 0.66 of a core each, for 2,333 s |
+
+Times are seconds since the first visit, at which the servers saw the stage end; they were polled every 0.25 s. The other columns are means of the nine servers until the 90%, in cores of 8, from the kernel's counters.
+"Network" is the time in interrupts, and "stolen" is the remainder, which the hosts gave to other machines.
+
+| stage | 50% | 90% | last | event loop | computing | network | disk wait | stolen | idle | MB/s written; sent |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| round 1, voting | 418.5 | 418.5 | 418.6 | 0.70 | 2.63 | 0.11 | 0.03 | 0.29 | 4.94 | 43; 18 |
+| confirming | 553.9 | 554.1 | 554.1 | 0.48 | 2.06 | 0.16 | 0.04 | 0.16 | 5.58 | 40; 22 |
+| round 2, voting, with the killed leader | 969.6 | 969.7 | 969.7 | 0.66 | 2.27 | 0.10 | 0.02 | 0.11 | 5.51 | 22; 14 |
+| confirming | 1,107.7 | 1,107.8 | 1,107.8 | 0.51 | 1.95 | 0.14 | 0.03 | 0.07 | 5.82 | 24; 14 |
+| round 3, voting, with the cut | 1,514.3 | 1,514.4 | 1,514.5 | 0.73 | 2.46 | 0.10 | 0.03 | 0.11 | 5.31 | 24; 11 |
+| confirming | 1,655.6 | 1,655.7 | 1,655.7 | 0.57 | 2.18 | 0.16 | 0.03 | 0.52 | 5.11 | 23; 10 |
+| round 4, voting, with the overload | 2,185.1 | 2,185.2 | 2,185.2 | 0.70 | 2.42 | 0.13 | 0.02 | 0.46 | 4.98 | 16; 8 |
+| confirming | 2,330.4 | 2,330.5 | 2,330.5 | 0.60 | 2.19 | 0.16 | 0.04 | 0.41 | 5.21 | 31; 10 |
+| within round 4: the overload | | | | 0.88 | 3.19 | 0.16 | 0.03 | 0.63 | 3.99 | 16; 11 |
+| within round 4: from the quorum to the decision | | | | 0.26 | 0.94 | 0.06 | 0.01 | 0.36 | 6.63 | 1; 1 |
+
+| visits | typical, s | slowest 1%, s |
+| --- | ---: | ---: |
+| at the first two peaks | 0.76 and 0.93 | 2.1 and 2.7 |
+| with the leader killed | 1.6 | 5.4 |
+| with a zone cut off | 3.7 | 19 |
+| at three times the peak | 16 | failed at 60 |
+| all votes of rounds 1 to 3, most with 4,000 visits open | 1.8 | 6.9 |
+| all confirmations | 0.55 | 1.9 |
+
+**Why the last were last.** No server ends a stage more than 0.3 s after the median one, since all learn one decision. The tail lies before the decision: in round 4, eight servers waited about 70 s for server 3.
+It was a slower machine with more work: it held a slice, and 2.05 of its 8 cores were stolen in that round. The slowest visits of the cut began in its first 10 s.
+
+**What the idle cores wait for.** Not the disks, which were busy for 5 to 9% of the time. While votes are unlimited, they wait for the event loops: in round 1, the leader's was mostly at 95 to 97% of a core, and those of the slices' holders at 70 to 90%.
+While phones confirm, they wait for the schedule's rate.
+
+**What stands in the way** is that one process for each server, through which every vote passes on all nine. In round 1, its samples were:
+
+| | leader, which also counted | holders or standbys of a slice | a holder of parity |
+| --- | ---: | ---: | ---: |
+| the cell's leader; checking receipts is over half of it | 26% | | |
+| phones' requests; their signatures are a third to a half of it | 9% | 12 to 15% | 17% |
+| fragments, receipts and the log | 7% | 10 to 14% | 10% |
+| counting | 7% | 3 to 10% | 1% |
+| sending its effects, with messages to itself | 22% | 12 to 13% | 14% |
+
+The rows overlap. `encode_frames` has 4 to 7%, partly because it encodes a large list of messages again for each halving. Several logs would divide the first row, but then the holders are within a third of their limit.
+So twice the throughput needs several cells, in which a server sees only a part of the votes; that costs the tolerance of a lost zone unless there are 18 servers.
+
+Round 4 also showed [a slow server's backlog](zone-cut.md#a-slow-server) and [a limit on returning phones](zone-cut.md#phones-that-return-late). Their two fixes came after this run, and have not run at this size.

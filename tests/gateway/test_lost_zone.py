@@ -126,6 +126,21 @@ def test_running_sums_that_were_behind_cause_no_recount(monkeypatch):
     assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in counted_votes) == 0
 
 
+@pytest.mark.xfail(strict=True, reason="zone-cut: no standby counts a batch for a slow holder")
+def test_running_sums_stay_abreast_although_a_holder_counts_too_slowly(monkeypatch):
+    fleet, has_work = Fleet(9, PHONE_COUNT), SliceCounter._has_work
+    slow_holder, *others = fleet.simulation.chain.epoch.layout.cells[0].holders
+    monkeypatch.setattr(
+        SliceCounter, "_has_work", lambda c: c._outbox._own_index != slow_holder and has_work(c)
+    )
+    for start in range(0, EARLY_VOTE_COUNT, 100):
+        fleet.submit_votes(fleet.phones[start : start + 100], 1)
+        request_checkpoint(fleet.simulation)
+
+    sums = [fleet.get_peer(server)._height_states._ledger_sums for server in others]
+    assert max(len(item.list_awaited_heights()) for item in sums) <= 2
+
+
 def test_requests_without_an_answer_are_for_a_bounded_number_of_votes(monkeypatch):
     monkeypatch.setattr(batch_rebuilder, "MAX_BATCH_COUNT", 2)
     (fleet, servers), voters = lose_zone(is_listed=False), defaultdict(set)
