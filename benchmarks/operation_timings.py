@@ -9,7 +9,7 @@ so that their calls show the cost of the software. A repeated operation reports 
 
 import argparse
 import contextlib
-import statistics
+import resource
 import subprocess
 import sys
 import tempfile
@@ -17,8 +17,10 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
+import psutil
 
 from benchmarks.harness.emulator import EmulatedNetwork, enter_network_namespace, format_host
 from benchmarks.harness.workload import Link
@@ -35,22 +37,45 @@ REPEAT_COUNT = 5
 TIMEOUT_SECONDS = 900.0
 
 
+class Timing(NamedTuple):
+    wall_seconds: float
+    cpu_seconds: float  # of this thread and of the commands that it ran, without the peers
+
+
 def run_command(*arguments: object) -> None:
-    subprocess.run([*COMMAND, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+    run_process(*COMMAND, *arguments)
 
 
-def measure_seconds(operation: Callable[..., object], *arguments: object) -> float:
-    start_time = time.perf_counter()
+def run_process(*arguments: object) -> str:
+    """Return the standard output."""
+    process = subprocess.run(list(map(str, arguments)), capture_output=True, text=True, check=False)
+    if process.returncode:
+        raise RuntimeError(f"{arguments} exited with {process.returncode}: {process.stderr}")
+    return process.stdout
+
+
+def read_clocks() -> Timing:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return Timing(time.perf_counter(), time.thread_time() + usage.ru_utime + usage.ru_stime)
+
+
+def measure_call(operation: Callable[..., object], *arguments: object) -> Timing:
+    start = read_clocks()
     operation(*arguments)
-    return time.perf_counter() - start_time
+    return Timing(*np.subtract(read_clocks(), start))
 
 
-def print_timing(name: str, *samples: float) -> None:
-    print(f"{name:<52}{1000 * statistics.median(samples):>10,.0f} ms", flush=True)
+def print_timing(name: str, *samples: Timing) -> None:
+    wall_ms, cpu_ms = 1000 * np.median(samples, axis=0)
+    print(f"{name:<52}{wall_ms:>10,.0f} ms{cpu_ms:>10,.0f} ms of CPU", flush=True)
+
+
+def time_once(name: str, operation: Callable[..., object], *arguments: object) -> None:
+    print_timing(name, measure_call(operation, *arguments))
 
 
 def time_repeatedly(name: str, operation: Callable[..., object], *arguments: object) -> None:
-    print_timing(name, *(measure_seconds(operation, *arguments) for _ in range(REPEAT_COUNT)))
+    print_timing(name, *(measure_call(operation, *arguments) for _ in range(REPEAT_COUNT)))
 
 
 def wait_until_ready(client: Client) -> None:
@@ -88,15 +113,16 @@ class Network:
             list(executor.map(submit_vote, clients, self.votes))
 
     @contextlib.contextmanager
-    def restart_peer(self, index: int) -> Iterator[float]:
-        """Yield the seconds from the start of the peer's process until it is ready."""
+    def restart_peer(self, index: int) -> Iterator[Timing]:
+        """Yield the time from the start of the peer's process until it is ready."""
         run_command("cluster", "stop", self.directory, "--peer", index)
         start_time = time.perf_counter()
         command = [*COMMAND, "peer", "run", str(self.peer_directories[index])]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
             try:
                 wait_until_ready(self.clients[index])
-                yield time.perf_counter() - start_time
+                cpu_seconds = sum(psutil.Process(process.pid).cpu_times()[:2])
+                yield Timing(time.perf_counter() - start_time, cpu_seconds)
             finally:
                 process.terminate()
 
@@ -122,19 +148,19 @@ def run_network(peer_count: int, probe_count: int) -> Iterator[Network]:
         roster_path, directory = Path(name, "roster.csv"), Path(name, "cluster")
         roster_path.write_text("\n".join(rows))
         arguments = ("init", directory, "--roster", roster_path, "--probes", probe_count)
-        print_timing("cluster init", measure_seconds(run_command, "cluster", *arguments))
-        print_timing("cluster start", measure_seconds(run_command, "cluster", "start", directory))
+        time_once("cluster init", run_command, "cluster", *arguments)
+        time_once("cluster start", run_command, "cluster", "start", directory)
         try:
             yield Network(directory, peer_count, probe_count)
         finally:
-            print_timing("cluster stop", measure_seconds(run_command, "cluster", "stop", directory))
+            time_once("cluster stop", run_command, "cluster", "stop", directory)
 
 
 def time_restarts(network: Network, name: str, index: int) -> None:
     samples = []
     for _ in range(REPEAT_COUNT):
-        with network.restart_peer(index) as seconds:
-            samples.append(seconds)
+        with network.restart_peer(index) as timing:
+            samples.append(timing)
     print_timing(name, *samples)
     run_command("cluster", "start", network.directory, "--peer", index)
 
@@ -145,9 +171,9 @@ def time_calls(network: Network) -> None:
     client, last_round = network.clients[0], network.round_number
     # Each first read of a round's tally computes it again. Round 1 has no previous labels.
     rounds = range(2, last_round + 1)
-    samples = [measure_seconds(client.get_tally, number, 100, 400) for number in rounds]
+    samples = [measure_call(client.get_tally, number, 100, 400) for number in rounds]
     print_timing("get_tally, 300 rows", *samples)
-    print_timing("get_tally", *(measure_seconds(client.get_tally, number) for number in rounds))
+    print_timing("get_tally", *(measure_call(client.get_tally, number) for number in rounds))
     time_repeatedly("get_status", client.get_status)
     time_repeatedly("submit_vote, repeated", client.submit_vote, last_round, network.votes[0])
     time_repeatedly("get_record", client.get_record, last_round)
@@ -177,19 +203,18 @@ def time_catch_up(network: Network, round_count: int) -> None:
         for number in rounds:
             client.get_labels(number, TIMEOUT_SECONDS)
 
-    with network.restart_peer(len(servers)) as seconds:
-        print_timing("peer run, until ready; phone that missed them", seconds)
+    with network.restart_peer(len(servers)) as timing:
+        print_timing("peer run, until ready; phone that missed them", timing)
         half = last_round // 2
-        samples = [measure_seconds(read_labels, phone, range(half, half + 1))]
-        print_timing("get_labels, one missed round", *samples)
+        time_once("get_labels, one missed round", read_labels, phone, range(half, half + 1))
         for name, rounds in (
             ("100 missed rounds, newest first", range(last_round, half, -1)[:100]),
             ("all rounds, oldest first", range(1, last_round + 1)),
         ):
-            print_timing(f"get_labels, {name}", measure_seconds(read_labels, phone, rounds))
+            time_once(f"get_labels, {name}", read_labels, phone, rounds)
     time_restarts(network, "peer run, until ready", 0)
-    seconds = measure_seconds(read_labels, servers[0], range(1, last_round + 1))
-    print_timing("get_labels, all rounds, from the disk", seconds)
+    rounds = range(1, last_round + 1)
+    time_once("get_labels, all rounds, from the disk", read_labels, servers[0], rounds)
     time_repeatedly("audit", run_command, "audit", network.directory, "--round", last_round)
 
 
