@@ -18,6 +18,7 @@ from tests.simulation.support import (
     count_sent_messages,
     cut_links,
     get_status,
+    record_messages,
     request_checkpoint,
     run_round,
     start_network,
@@ -221,3 +222,19 @@ def test_refuted_report_of_absent_voters_does_not_delay_the_close():
     submit_votes(simulation, [last_voter])
 
     wait_for_close(simulation, FIXED_RATES.close_delay_seconds / 2)
+
+
+def test_request_has_a_valid_age_after_the_clock_has_jumped_back():
+    simulation, _ = start_with_late_voter()
+    admit_votes(simulation, SERVERS)
+    simulation.scheduler.advance_time(1)
+    requests = record_messages(simulation, LeaseRequest)
+    _, backup, _ = simulation.chain.epoch.layout.cells[0].list_connected_leaders(2)
+    process = simulation.nodes[backup].process
+    process.shift_clock(-10)
+    for server in set(SERVERS) - {backup}:
+        process.call_peer(process.peer.handle_reconnection, server)
+    process.request_flush()
+    simulation.scheduler.advance_time(1)
+
+    assert {request.age_seconds for sender, _, request in requests if sender == backup} == {0}

@@ -133,5 +133,5 @@ class VoterLeases:
             self._outbox.send_message(peer, renewal)
 
     def _send_request(self, peer: int) -> None:
-        age_seconds = int(self._clock.now - self._start_time)
+        age_seconds = max(0, int(self._clock.now - self._start_time))  # a clock can jump back
         self._outbox.send_message(peer, LeaseRequest(self._history.height, age_seconds))
