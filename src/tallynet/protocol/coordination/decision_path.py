@@ -83,8 +83,7 @@ class DecisionPath:
         peers = [*self._relay.list_downstream_peers(), *self._disperser.voters]
         if self._cell_leader.is_leading:
             peers += [*self._cell.holders, *self._cell_leader.list_waiting_voters()]
-            time = self._clock.now + self._timing.retry_delay_seconds
-            self._clock.call_at(time, self._notify_outbound_voters)
+            self._schedule_outbound_notices(self._decided)
         peers = [peer for peer in peers if peer in self._epoch.registry.acceptors]
         entry = self._acceptor.find_entry(decision_hash) if self._silent_nodes else b""
         orphans, servers = self._list_orphans(entry), self._epoch.registry.servers
@@ -123,17 +122,24 @@ class DecisionPath:
         self._probe_successors()
         self._check_overdue_decision()
 
-    def _notify_outbound_voters(self) -> None:
-        """No substitute can dial one whose informants were lost before the proposal reached it.
+    def _schedule_outbound_notices(self, decided: Decided) -> None:
+        """No substitute can dial a voter whose informants were lost before the proposal reached it.
 
         It would wait for its next heartbeat. The delay keeps the others from fetching from here.
         """
-        suspected = self._detector.suspected
-        if self._silent_nodes or suspected:
-            excluded = suspected | self._epoch.registry.servers
-            for voter in (self._cell.voters & self._epoch.layout.reachable) - excluded:
-                if voter != self._index:
-                    self.send_decided(voter)
+        voters = (self._cell.voters & self._epoch.layout.reachable) - self._epoch.registry.servers
+        index, detector, outbox = self._index, self._detector, self._outbox
+        has_silent_nodes = bool(self._silent_nodes)
+
+        def send_notices() -> None:  # without `self`, which would keep the ended attempt in memory
+            suspected = detector.suspected
+            if has_silent_nodes or suspected:
+                for voter in voters - suspected:
+                    if voter != index:
+                        outbox.send_message(voter, decided)
+
+        if voters:
+            self._clock.call_at(self._clock.now + self._timing.retry_delay_seconds, send_notices)
 
     def _list_orphans(self, entry: bytes) -> list[int]:
         layout = self._epoch.layout
