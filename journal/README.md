@@ -123,6 +123,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [40,000 real processes](decisions/scale-real.md)
 - [Scale: simulating 40,000 peers, and what grows with N](decisions/scale.md)
 - [The tail of a live round: second failures and slow replacements](decisions/second-failures.md)
+- [A second reader of the last changes of 0.3.0](decisions/second-reader-of-0.3.0.md)
 - [The simulator](decisions/simulation.md)
 - [The simulator refused a correct `vote_unknown`](decisions/simulator-misses-local-admission.md)
 - [Faults and CPU time in the sizing simulation](decisions/sizing-model.md)
@@ -304,6 +305,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-710: one missing link kept released votes from being recovered](bugs/hang-710-relay-hides-a-released-holder.md)
 - [hang-711: a round that waits for its target registered no phone for 30 s](bugs/hang-711-arrived-burst-delays-a-registration.md)
 - [hang-800: phones never vote again after a recovery has undone a task switch](bugs/hang-800-recovery-undoes-a-task-switch.md)
+- [hang-801: partial links of many servers cause one renewal after another](bugs/hang-801-renewals-under-partial-links.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
 - [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)

@@ -144,3 +144,21 @@ Each wrapper of `8d0e9be2`, of 30 seeded bugs and 5 mistakes of the ledger, was 
 Four are not literally the same. The unpolled confirmation and the deletion of unnamed sums now follow the whole function. The ignored cohort minimum and the sum that outlives an abort are seeded one call deeper, where a second caller also gets them.
 All 35 were caught on `7f9a19a3` or a later commit.
 Only the test that patches survive a rename was deleted, with the patches. A wrapper of a module's function misses a caller that has imported it by name; none of the 35 has such a caller that its patch had reached.
+
+## The fourth review: `79114480` to `1168d93d`
+
+A model that had written none of the changes read every changed line of the existing tests, the simulator and the checkers, after filtering out pure renames. It did not repeat steps 3 and 4 of the method.
+
+| test or rule | change | verdict |
+| --- | --- | --- |
+| `test_deleted_state` (`79114480`) | It repeats the deletion if the peer has added a file. | The same. `state/` is still deleted whole under a running peer, and the second deletion raises any error. |
+| `FAILED_SEEDS`, now `regressions/` | Stored schedules replace 48 seeds and two variants. | The same. On `813e77ec` with only the recorder added, all 33 cases of up to 12 peers replay with their seed's event count and virtual time. The 17 larger ones were not run. |
+| `test_old_status_of_a_running_phone…` | Deleted with the stale status that it mocked | Accepted. Its successor blocks every status of a gateway, and asserts both mocked fields. `test_phones_follow_the_task…` still runs a learner on such a phone. |
+| `test_new_standby_pulls_the_slices…` | It turns batches off. | The same on that path; `test_lost_zone` bounds the batches. |
+| `test_heals::test_fragments_of_returned_holders…` | It records requests from the heal on. | Stricter: the same deadline, no redirection, and all five votes admitted. |
+| `fault_check`: the first retained round | An order applies with its round's `Final`. | Accepted; it is the manual's rule, and moves both bounds by that round. |
+| `fault_check`: power loss | It also kills a gateway's workers. | Accepted. Other kills still spare them. |
+| `fault_check`: `phones_overload` | Skewed load replaces a shared core, and TLS gets more time. | Weaker at first, since nothing required an overload. The rule `overload_not_exercised` now does. |
+| `fault_check`: acknowledgements after the faults | Voters without one go first. | Weaker, and accepted: the time limit is the same, and nothing promises a visitor a round that closes at its quorum. Its author had not listed it. |
+| `test_released_votes::test_vote_is_recovered_when…`, the simulator's expiry check | One more case; the lower of two quorums | Stricter |
+| `test_removals`, `test_late_votes`, `test_requests`, `test_sum_retention`, `test_background_work`, `test_workers` | They follow renamed constants and signatures. | The same |
