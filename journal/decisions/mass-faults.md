@@ -45,7 +45,7 @@ Each has a directed test that fails without it, except the last two. Few gains c
 | The status check pings two servers in 8 s during a voting | After a heal, each answer released the next two pings. | Its pings in round 3 of `mass_dropout`: 3,654 to 1,188. |
 | No renewal is requested for 20 s after a heal, and a proposer that stops leading is no longer blocked | See the polls above. | Such requests from 3 s after the heal: 2,800 to 140 (another seed). |
 | A heal restarts a blocked backup's delay; a voter stops asking a blocked leader once its own has a quorum | A backup that was preempted before it saw its quorum stayed *required*, and voters kept it so. | Not separated. |
-| A substitute passes over a source that has refused a connection, and after the close waits for no copy in transit | The restores of round 1 ended in 3 s of idle ticks, each of which released one further request. | See the result. |
+| A substitute passes over a source that has refused a connection, and after the close waits for no copy in transit | The restores of round 1 ended in 3 s of idle ticks, each of which released one further request. These two waits are the probable causes. | None that could be shown; see the result. |
 | A voter leaves a silent delegate that the leader misses among 8 | Its own upload had extended that delegate's timeout by 6 s. One such voter delayed a round by 3.3 s. | Simulated: the second upload leaves after 2.2 s, against 8.1 s. |
 | The first ping to a source that the leader misses waits for the budget of pings | 10,000 dials to killed peers in 5 s. | None that could be shown: the budget's own rate took their place. |
 | The transport reads no TCP state of an interrupted connection | 3% of the CPU time during a partition (profile of 200 peers). | Not timed. |
@@ -60,3 +60,33 @@ Each has a directed test that fails without it, except the last two. Few gains c
 - **Two runs were lost to other load.** With 200 peers on about two cores, frames took 4 to 6 s and the healed round was not final after 100 s. With 1,000, the host withheld two thirds of the CPU time, and the start-up timed out.
   The unchanged build was not run under either load.
 
+## Result
+
+Each column is one run of 1,000 peers on 32 virtual cores, and passed its checks. They did not run in turn, and the host withheld up to 30% as much CPU time as a run used. The release's figures are
+[older](latency-measurements.md#second-series), from another machine. **Every target is missed.**
+
+| p99, s | target | release | `79114480`, seed 9901, traced | first changes, seed 9911, traced | `ebfb1e7e`, seed 9912, independent harness |
+| --- | --- | --- | --- | --- | --- |
+| `mass_dropout`, rounds 1 to 3 | 8, 12, 5 | 13.0, 25.5, 7.9 | 19.8, 23.2, 9.9 | 17.4, 24.6, 8.6 | 17.8, 16.9, 9.4 |
+| `partition_heal`, from each heal | 8 | 15.6, 11.7 | 15.7, 5.7 | 24.2, 6.5; emulator overloaded | about 19 and 10 |
+| its rounds 1 and 3, which need no heal | | 17.8, 22.9 | 15.0, 18.6 | 19.2, 27.5 | 19.3, 18.2 |
+| its worst upload, V | 15 | | 59 | 66 | 50 |
+| `leaders_lost`, silent, round 3 | 6 | | | | 9.9; 3.5 without a fault (this repository's harness) |
+
+Only the gain in round 2 of `mass_dropout` is larger than the differences between runs. **The heal is not shown to be faster.** In the last run, 99% of its votes were acknowledged 3 s earlier than in the first,
+but the labels came 9.5 s after that, against 3.6 s. That run was not traced, so a cause among these changes is not excluded. With 240 simulated peers (seed 9912), the heal takes 7.2 s with and without them.
+The shorter waits of the restores were not traced either, and round 1 did not become faster.
+
+Simulator sweeps passed 212 seeds on the first changes, and 400 on the second. One of 900 on `ebfb1e7e` was cut off after 150 s. Its first failure, seed 9911251, was an older bug: a negative age in a `LeaseRequest`
+after a clock had jumped back.
+
+## What stands in the way
+
+- **CPU time.** Round 3 has no fault, and needs 163 s of it: 5.1 s on 32 cores, and 7 s on the 23 that the peers get. 66,000 frames of fragments cost about 1 ms each, for both sides and with the timers that pace them.
+  Round 1 also has about 30,000 handshakes. Two medium holders connect only for large votes; sending those through fast delegates would save two fifths of both (calculated), for 0.5 V more a peer. It was not built.
+- **The links.** The limit of 4.3 s leaves out the copies of the labels. A relay sends six to ten of 94 KB, and a substitute up to 15, so the proposal takes 1.8 s, and 2.3 s after a loss. So 5 s is out of reach without any CPU time.
+- **Lost slices are restored only after the kill**, which takes 4 to 5 s. Standbys would need a further copy of each slice.
+- **An incompressible vote is delta-coded first**, which is 18% of the CPU time in the first 5 s of a round (profile of 200 peers). The choice of the mode is part of the format, so a shortcut needs an exact bound.
+- **Leaders still duel after a heal.** With the first changes, cells began ballots until 17 s after it, and each rival's view reassigned slices: 16,000 requests for restores. The voters' rule came later, and was not traced.
+- **A silent loss is found after about 4 s** in a burst, and a thin voter then uploads its vote again for 3.2 s.
+- **The worst peer's 15 V** are about what a fast relay and delegate sends in a round of these votes without a fault (14 to 17 V).
