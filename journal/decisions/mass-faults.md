@@ -87,6 +87,6 @@ after a clock had jumped back.
 - **The links.** The limit of 4.3 s leaves out the copies of the labels. A relay sends six to ten of 94 KB, and a substitute up to 15, so the proposal takes 1.8 s, and 2.3 s after a loss. So 5 s is out of reach without any CPU time.
 - **Lost slices are restored only after the kill**, which takes 4 to 5 s. Standbys would need a further copy of each slice.
 - **An incompressible vote is delta-coded first**, which is 18% of the CPU time in the first 5 s of a round (profile of 200 peers). The choice of the mode is part of the format, so a shortcut needs an exact bound.
-- **Leaders still duel after a heal.** With the first changes, cells began ballots until 17 s after it, and each rival's view reassigned slices: 16,000 requests for restores. The voters' rule came later, and was not traced.
+- **Leaders still duel after a heal.** With the first changes, cells began ballots until 17 s after it, and each rival's view reassigned slices: 13,000 requests for restores. The voters' rule came later, and was not traced.
 - **A silent loss is found after about 4 s** in a burst, and a thin voter then uploads its vote again for 3.2 s.
 - **The worst peer's 15 V** are about what a fast relay and delegate sends in a round of these votes without a fault (14 to 17 V).
