@@ -74,7 +74,7 @@ Each column is one run of 1,000 peers on 32 virtual cores, and passed its checks
 | `leaders_lost`, silent, round 3 | 6 | | | | 9.9; 3.5 without a fault (this repository's harness) |
 
 Only the gain in round 2 of `mass_dropout` is larger than the differences between runs. **The heal is not shown to be faster.** In the last run, 99% of its votes were acknowledged 3 s earlier than in the first,
-but the labels came 9.5 s after that, against 3.6 s. That run was not traced, so a cause among these changes is not excluded. With 240 simulated peers (seed 9912), the heal takes 7.2 s with and without them.
+but the labels came 9.5 s after that, against 3.6 s. That run was not traced, so a cause among these changes is not excluded. With 240 simulated peers, the decision follows the heal by 7.1 and 8.7 s with them (seeds 9912 and 9913), and by 7.1 and 8.2 s without.
 The shorter waits of the restores were not traced either, and round 1 did not become faster.
 
 Simulator sweeps passed 212 seeds on the first changes, and 400 on the second. One of 900 on `ebfb1e7e` was cut off after 150 s. Its first failure, seed 9911251, was an older bug: a negative age in a `LeaseRequest`
