@@ -6,3 +6,6 @@
 - **Fix:** It adds only as many responders as the quorum needs, and the absent ones last. The seed's round then ends after 3 aborts.
 - **Not changed:** An abort still believes a leader that is itself partly connected, and so excludes some fully connected peers. Convergence with a bare quorum remains a random search.
 - **Test:** `test_checkpoint_that_keeps_a_bare_quorum_replaces_only_its_lost_peer` checks the selection; the whole order of events ran only as that seed.
+- **Seen again:** In seed 9700153 on the code of shortly before `38281d7f`, four of ten servers each reached only one half of the others. The aborts alternated between layouts of the two halves, and the round ended in its tenth attempt, after 359 s.
+  Of about 300 directed runs with such links, the worst had four aborts. It is `test_layout_excludes_the_partly_linked_servers_within_two_aborts` in `tests/simulation/test_connected_quorum.py`, which is expected to fail.
+  A fix needs every server's view of its links, to choose a connected quorum; a poll collects none.

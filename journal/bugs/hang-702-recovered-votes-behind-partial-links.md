@@ -12,6 +12,7 @@
 - **What remains:** The seed still fails with this fix applied to `f6743ec7`. It then abandons four votes at once, but a dump of its jobs shows two more causes. A failed search takes 20 to 30 s, since it tries all silent repairers,
   so that seed's timeout of 13 s ends an attempt before any report. And a partly linked voter that is a holder leaves a new vote on its own disk alone; the other holders answer, so such votes are abandoned singly.
   Even at best, a holder that the polls reach costs one whole timeout of 300 s, since its silence towards one executor proves nothing. A fetch through the relay tree would remove the cause, and was not built.
+  Seed 98 without sleeping peers, on `e57ebcb2`, had five aborts in one round for this reason: one such voter's vote was recovered from two heights in turn, and is abandoned for each separately.
 - **Tests:** `test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together` in `tests/simulation/test_released_votes.py`. The test after it is expected to fail.
 
 The other failure of that sweep, seed 7100048, wiped two of four servers around a decision that was chosen but never announced. The survivors rightly found no quorum, so the simulator's bound on faults probably counts that height as ended.

@@ -14,7 +14,9 @@ from tests.simulation.support import (
     admit_votes,
     get_status,
     list_abort_reasons,
+    run_round,
     start_network,
+    start_peers,
     submit_votes,
 )
 
@@ -133,3 +135,20 @@ def test_starting_phone_asks_no_backup_of_a_leader_that_is_only_slow():
     simulation.start_peers([3])
     simulation.scheduler.advance_time(40)
     assert destinations == {leader}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hang-613: layouts are guessed")
+def test_layout_excludes_the_partly_linked_servers_within_two_aborts():
+    """Four servers each reach only the other half. The other six are a connected quorum."""
+    simulation, absent = start_network(10, FIXED_RATES, holders_per_cell=4), [8, 2, 9]
+    simulation.stop_peers(absent)
+    run_round(simulation, [peer for peer in range(10) if peer not in absent])
+    start_peers(simulation, absent)
+    submit_votes(simulation, range(1, 7))
+    simulation.scheduler.advance_time(0.1)
+
+    for half in ([7, 0, 4, 3, 5], [9, 8, 6, 2, 1]):
+        cut_links(simulation, half[:2], half)
+    simulation.wait_for_round(2, 600)
+
+    assert len(list_abort_reasons(simulation)) <= 2
