@@ -273,6 +273,16 @@ def test_only_a_phone_that_has_slept_may_join_with_the_last_decision(
     assert ("membership_change_missing" not in rules) == is_allowed
 
 
+@pytest.mark.parametrize(("round_number", "is_allowed"), [(1, False), (3, False), (4, True)])
+def test_invalid_vector_is_unjudged_only_before_the_previous_round(
+    round_number, is_allowed
+) -> None:
+    history = add_events(
+        build_error("vote_with_wrong_length", round_number, 30, 503, "catching_up")
+    )
+    assert ("undocumented_reply" not in find_rules(history)) == is_allowed
+
+
 def test_vote_of_aborted_attempt_may_be_missing() -> None:
     assert find_rules(build_aborted_history()) == set()
 

@@ -6,7 +6,7 @@ from collections import defaultdict
 from benchmarks.harness.checks.safety import Violations
 from benchmarks.harness.checks.tallies import list_round_reads
 from benchmarks.harness.checks.votes import RETAINED_ROUND_COUNT
-from benchmarks.harness.history import MALFORMED, NO_REPLY, History
+from benchmarks.harness.history import MALFORMED, NO_REPLY, Exchange, History
 from benchmarks.harness.workload import DAMAGE_ACTIONS
 
 SHUTDOWN_SECONDS = 2.0  # between the death of a peer, and its mark or the death of its client
@@ -20,6 +20,8 @@ REFUSED_OPERATIONS = {
     "tally_with_other_permission": {(403, "permission_required"), (503, "catching_up")},
     "removal_with_old_key": {(422, "invalid_signature"), (503, "catching_up")},
 }
+INVALID_VECTOR_OPERATIONS = ("vote_with_wrong_length", "vote_with_invalid_class")
+UNKNOWN_TASK_ERRORS = {(503, "catching_up"), (409, "round_not_open")}
 DOCUMENTED_ERRORS = {
     **REFUSED_OPERATIONS,
     "key_orders": {(202, None), (503, "catching_up")},
@@ -76,8 +78,24 @@ def find_undocumented_replies(history: History, documented: dict[str, set]) -> V
             yield "invalid_request_accepted", exchange.describe_request()
         elif exchange.status not in (200, None):
             error = exchange.status, exchange.body.get("code")
-            if error not in documented[exchange.operation]:
+            if error not in documented[exchange.operation] and not (
+                error in UNKNOWN_TASK_ERRORS and _may_lack_task(history, exchange)
+            ):
                 yield "undocumented_reply", exchange.describe_request()
+
+
+def _may_lack_task(history: History, vote: Exchange) -> bool:
+    """A peer cannot judge a vector before it has the previous round, which can change the task."""
+    if vote.operation not in INVALID_VECTOR_OPERATIONS or vote.round == 1:
+        return False
+    stops = [f.end_time for f in history.faults if (f.kind, f.peer) == ("down", vote.peer)]
+    start_time = max((time for time in stops if time <= vote.reply_time), default=0)
+    return not any(
+        other.peer == vote.peer
+        and start_time <= other.request_time <= other.reply_time < vote.request_time
+        and other.get_final_round() >= vote.round - 1
+        for other in history.exchanges
+    )
 
 
 def check_completion(history: History) -> Violations:
