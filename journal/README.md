@@ -305,6 +305,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-710: one missing link kept released votes from being recovered](bugs/hang-710-relay-hides-a-released-holder.md)
 - [hang-711: a round that waits for its target registered no phone for 30 s](bugs/hang-711-arrived-burst-delays-a-registration.md)
 - [hang-712: the simulator took a long decoding for a busy loop](bugs/hang-712-false-busy-loop.md)
+- [hang-713: after half of the servers return, an idle network stores no tally](bugs/hang-713-idle-network-stores-no-tally.md)
 - [hang-800: phones never vote again after a recovery has undone a task switch](bugs/hang-800-recovery-undoes-a-task-switch.md)
 - [hang-801: partial links of many servers cause one renewal after another](bugs/hang-801-renewals-under-partial-links.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)

@@ -14,6 +14,7 @@ from tests.simulation.support import (
     get_status,
     list_running_peers,
     run_round,
+    start_fleet,
     start_network,
     start_peers,
     synchronize_unix_clocks,
@@ -244,3 +245,18 @@ def test_restarted_holder_requests_no_renewal_while_the_round_is_closing(vote_co
     assert bool(requests) != is_closing
     assert not is_closing or get_status(simulation, 1).first_missing_round is not None
     simulation.wait_until(lambda: requests, DEFAULT_TIMING.checkpoint_delay_seconds, "the request")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hang-713: no decision lists the returned servers"
+)
+def test_idle_network_with_several_cells_stores_its_tallies_once_half_of_the_servers_return():
+    simulation, servers, _ = start_fleet(14, 0, outbound_only_count=16, holders_per_cell=3)
+    simulation.stop_peers(servers[7:])
+    for _ in range(3):
+        run_round(simulation, list_running_peers(simulation))
+
+    start_peers(simulation, servers[7:])
+    simulation.scheduler.advance_time(300)
+
+    assert get_status(simulation, 0).first_missing_round is None
