@@ -1,5 +1,7 @@
 # A gateway's worker processes
 
+[The CPU time of a visit](gateway-cost.md) continues this entry: it replaces aiohttp and the batches of jobs, and answers `GET /v1/state` in the workers.
+
 ## Problem
 
 A server could use one core. TLS and HTTP ran in a thread under the peer's interpreter lock, and each vote was decoded and encoded again in the protocol's loop.

@@ -67,6 +67,8 @@ a second kind of join. The phone's `public_key` in the registry is a hash, for w
 
 ## The HTTP server
 
+[httptools has since replaced it](gateway-cost.md#tls-and-http).
+
 aiohttp, which takes 9 MB that only gateways import ([comparison](http-server.md)). It runs in its own thread and event loop, because the peer stops on any exception in its loop, and a parser's
 exception for bytes from the internet must not do that. Only bytes cross, which is where [worker processes](gateway-workers.md) were later cut in. Connections are accepted by our own loop: aiohttp has no limit on
 their number, and a flood would take the descriptors of SQLite and of the other servers.
