@@ -145,7 +145,7 @@ Four are not literally the same. The unpolled confirmation and the deletion of u
 All 35 were caught on `7f9a19a3` or a later commit.
 Only the test that patches survive a rename was deleted, with the patches. A wrapper of a module's function misses a caller that has imported it by name; none of the 35 has such a caller that its patch had reached.
 
-## The fourth review: `79114480` to `1168d93d`
+## The fourth review: `79114480` to `2274abc2`
 
 A model that had written none of the changes read every changed line of the existing tests, the simulator and the checkers, after filtering out pure renames. It did not repeat steps 3 and 4 of the method.
 
@@ -160,5 +160,6 @@ A model that had written none of the changes read every changed line of the exis
 | `fault_check`: power loss | It also kills a gateway's workers. | Accepted. Other kills still spare them. |
 | `fault_check`: `phones_overload` | Skewed load replaces a shared core, and TLS gets more time. | Weaker at first, since nothing required an overload. The rule `overload_not_exercised` now does. |
 | `fault_check`: acknowledgements after the faults | Voters without one go first. | Weaker, and accepted: the time limit is the same, and nothing promises a visitor a round that closes at its quorum. Its author had not listed it. |
+| The harness's `undocumented_reply`, after seed 8251 had failed it | An invalid vector may get 503 or `round_not_open` from a process that has not served the previous round. | Weaker, and accepted: that peer cannot know the task, and the manual allows both answers. 200 and 202 still fail. |
 | `test_released_votes::test_vote_is_recovered_when…`, the simulator's expiry check | One more case; the lower of two quorums | Stricter |
 | `test_removals`, `test_late_votes`, `test_requests`, `test_sum_retention`, `test_background_work`, `test_workers` | They follow renamed constants and signatures. | The same |

@@ -1,7 +1,7 @@
 # A second reader of the last changes of 0.3.0
 
-Random faults had found little, and reading had found most bugs. So a model that had written none of the code read every change of `src/` from `79114480` to `1168d93d`, except for
-renames, and the Java library's task change. For each it looked for an input or an order of events that breaks a promise. [The ported tests](ported-fault-tests.md) have their own review.
+Random faults had found little, and reading had found most bugs. So a model that had written none of the code read every change of `src/` from `79114480` to `2274abc2`, except for
+renames, the allocator's settings and the commands' messages, and the Java library's task change. For each it looked for an input or an order of events that breaks a promise. [The ported tests](ported-fault-tests.md) have their own review.
 
 ## Found
 
