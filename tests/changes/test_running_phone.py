@@ -1,15 +1,17 @@
 """The HTTP API of a running phone, in a network whose task or settings have changed."""
 
+import errno
 import hashlib
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
-from tallynet.client import NotFinalError, WrongTaskError
+from tallynet.client import NotFinalError, VotePendingError, WrongTaskError
 from tallynet.cluster.manifest import load_cluster
 from tallynet.embedding import EmbeddedPeer
 from tallynet.phone import api, visit
+from tallynet.phone.directory import PhoneDirectory
 from tallynet.phone.platform import ServerError
 from tests.cli.networks import create_network
 from tests.cluster.support import (
@@ -157,3 +159,20 @@ def test_new_phone_reports_the_settings_of_round_1_until_it_has_a_result(fleet, 
     assert (status.state, status.last_final_round) == ("catching_up", 0)
     first_settings = clients[0].get_settings(1).settings
     assert status.straggler_timeout_seconds == first_settings.straggler_timeout_seconds != 7
+
+
+def test_phone_that_cannot_write_reports_its_last_stored_round(fleet, monkeypatch):
+    """api-711. It reported the round of the last status that a gateway had sent."""
+    _, (server, phone) = fleet
+    lose_status_requests(monkeypatch)
+    run_round([server, phone])
+
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(PhoneDirectory, "write_state", fail_write)
+    with pytest.raises(VotePendingError):
+        phone.submit_vote(2, np.ones(PROBE_COUNT, int), timeout=0)
+    wait_until(lambda: phone.get_status().cause == "storage_failing")
+
+    assert phone.get_status().last_final_round == 1
