@@ -196,7 +196,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-610: a running phone answered from outdated settings](bugs/api-610-phone-used-outdated-settings.md)
 - [api-620: a running phone's old status stopped its learner after a change](bugs/api-620-old-status-stopped-a-learner.md)
 - [api-710: a tally request used the probe count of the previous task](bugs/api-710-tally-range-of-the-previous-task.md)
-- [api-711: a phone that could not write reported an earlier final round](bugs/api-711-full-disk-lowers-a-phones-round.md)
+- [api-711: a phone that could not write reports an earlier final round](bugs/api-711-full-disk-lowers-a-phones-round.md)
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
