@@ -54,6 +54,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The independent check of the fast round](decisions/independent-check-of-the-fast-round.md)
 - [An independent check of the gateways](decisions/independent-check-of-the-gateway.md)
 - [The independent check of the ledger](decisions/independent-check-of-the-ledger.md)
+- [The independent check with power loss](decisions/independent-check-with-power-loss.md)
 - [The independent check](decisions/independent-check.md)
 - [Timing every interface, and reading files as people save them](decisions/interface-timings.md)
 - [Peers that are usually off](decisions/intermittent-peers.md)
