@@ -161,9 +161,6 @@ def test_new_phone_reports_the_settings_of_round_1_until_it_has_a_result(fleet, 
     assert status.straggler_timeout_seconds == first_settings.straggler_timeout_seconds != 7
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="api-711: it reports a gateway's round"
-)
 def test_phone_that_cannot_write_reports_its_last_stored_round(fleet, monkeypatch):
     _, (server, phone) = fleet
     lose_status_requests(monkeypatch)

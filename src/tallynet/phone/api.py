@@ -81,6 +81,7 @@ class PhoneRoutes:
         )
         self._status = build_peer_status(status, directory, self._settings, storage_error=None)
         self._status_time = time.monotonic()
+        self._stored_round = (0, self._settings)  # the last final one, and the next one's settings
         self._is_connected = True
         self._refresh: asyncio.Event | None = None  # set when the request for the status has ended
         self._phone: RunningPhone | None = None
@@ -127,6 +128,7 @@ class PhoneRoutes:
     def notify_progress(self) -> None:
         self._progress.set()
         self._progress.clear()
+        self._record_stored_round()
         phone = self._phone
         if (
             phone
@@ -158,6 +160,14 @@ class PhoneRoutes:
         """The task of the open round, in the form that the checks of a vote take."""
         return Settings(**asdict(self._phone.open_task if self._phone else self._settings.task))
 
+    def _record_stored_round(self) -> None:
+        """After a failed write, the phone's memory can be ahead of its disk."""
+        if self._phone and self._host and not self._host.failure.done():
+            state = self._phone.state
+            self._stored_round = (0, self._settings)  # without settings, it knows only these
+            if state.open_settings is not None:
+                self._stored_round = (state.last_final_round, state.open_settings)
+
     def _describe_status(self) -> PeerStatus:
         status = self._status
         held = self._phone.state.final_result if self._phone else None
@@ -169,7 +179,6 @@ class PhoneRoutes:
                 status,
                 peer=self._index,
                 state="catching_up",
-                first_missing_round=status.last_final_round + 1,
                 cause=cause,
                 progress=replace(status.progress, reason=reason),
             )
@@ -177,9 +186,14 @@ class PhoneRoutes:
             if not self._is_status_current(phone):
                 status = replace(status, pace=Pace(), accuracy=None)
             status = adapt_status(status, phone, self._is_connected)
-            if (settings := phone.state.open_settings) is None:  # it knows only those of round 1
-                status = replace(status, last_final_round=0, first_missing_round=1)
-            status = replace(status, **select_status_settings(settings or self._settings))
+        self._record_stored_round()
+        number, settings = self._stored_round
+        status = replace(
+            status,
+            last_final_round=number,
+            first_missing_round=None if status.state == "ready" else number + 1,
+            **select_status_settings(settings),
+        )
         error = status.progress.reason if status.cause == "storage_failing" else None
         erased_round = status.last_final_round  # a phone stores no other peer's vote
         status = replace(
