@@ -310,6 +310,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-713: after half of the servers return, an idle network stores no tally](bugs/hang-713-idle-network-stores-no-tally.md)
 - [hang-800: phones never vote again after a recovery has undone a task switch](bugs/hang-800-recovery-undoes-a-task-switch.md)
 - [hang-801: partial links of many servers cause one renewal after another](bugs/hang-801-renewals-under-partial-links.md)
+- [hang-820: changing absences starve a server's removal](bugs/hang-820-changing-absences-starve-a-removal.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
 - [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)

@@ -35,7 +35,7 @@ An fsync on ext4 commits the whole journal, so a missing fsync of a *directory* 
 | A tally read took its rows from the task that the peer knew before it waited. Across a task switch, it got 200 with 600 of 720 rows, or the peer exited. | Seeds 7051 and 7052 showed only a 400 from a peer that was behind. Reading that route suggested the rest. Reads of future rounds were added, and the next run (7070) had six short tallies and two exits. | Fixed: [api-710](../bugs/api-710-tally-range-of-the-previous-task.md) |
 | A wiped running phone reported round 0 with the settings of round 15, for 0.3 s. | Seed 7085 | Fixed before the final runs |
 | The status of a running phone with a full disk reported a lower `last_final_round` than before, while `catching_up`. | Seed 8218, in the final runs | Open: [api-711](../bugs/api-711-full-disk-lowers-a-phones-round.md) |
-| Two removals of running peers stayed pending for 357 s (56 rounds) and 246 s, while rounds of about 5 s and 1.5 faults a round went on. Both applied 20 s after the last round. | The last `soak`, seed 8351 | Open, and the cause is not traced. Seed 7090 below is probably the same. It costs time only; the 107 removals of servers and phones in the fault check, whose votes pause before each disk fault, all ended. |
+| Two removals of running peers stayed pending for 357 s (56 rounds) and 246 s, while rounds of about 5 s and 1.5 faults a round went on. Both applied 20 s after the last round. | The last `soak`, seed 8351 | Open: [hang-820](../bugs/hang-820-changing-absences-starve-a-removal.md). Seed 7090 below is probably the same. It costs time only; the 107 removals of servers and phones in the fault check, whose votes pause before each disk fault, all ended. |
 
 The tally read was in reach of every earlier check, but none had a request that *waits across* a change. A harmless symptom was worth following up.
 
