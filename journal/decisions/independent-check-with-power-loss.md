@@ -34,7 +34,7 @@ An fsync on ext4 commits the whole journal, so a missing fsync of a *directory* 
 | --- | --- | --- |
 | A tally read took its rows from the task that the peer knew before it waited. Across a task switch, it got 200 with 600 of 720 rows, or the peer exited. | Seeds 7051 and 7052 showed only a 400 from a peer that was behind. Reading that route suggested the rest. Reads of future rounds were added, and the next run (7070) had six short tallies and two exits. | Fixed: [api-710](../bugs/api-710-tally-range-of-the-previous-task.md) |
 | A wiped running phone reported round 0 with the settings of round 15, for 0.3 s. | Seed 7085 | Fixed before the final runs |
-| The status of a running phone with a full disk reported a lower `last_final_round` than before, while `catching_up`. | Seed 8218, in the final runs | Open: [api-711](../bugs/api-711-full-disk-lowers-a-phones-round.md) |
+| The status of a running phone with a full disk reported a lower `last_final_round` than before, while `catching_up`. | Seed 8218, in the final runs | Fixed after the second batch: [api-711](../bugs/api-711-full-disk-lowers-a-phones-round.md) |
 | Two removals of running peers stayed pending for 357 s (56 rounds) and 246 s, while rounds of about 5 s and 1.5 faults a round went on. Both applied 20 s after the last round. | The last `soak`, seed 8351 | Open: [hang-820](../bugs/hang-820-changing-absences-starve-a-removal.md). Seed 7090 below is probably the same. It costs time only; the 107 removals of servers and phones in the fault check, whose votes pause before each disk fault, all ended. |
 
 The tally read was in reach of every earlier check, but none had a request that *waits across* a change. A harmless symptom was worth following up.
@@ -72,6 +72,8 @@ Two small fixes followed the first batch, so a second ran on new seeds. No run w
 | refusals for load in `phones_overload` | 1,275 and 629 | 1,893 |
 
 The 68 mutations were applied to the history of seed 8204, and each violated its rule. api-711 is in both commits, so the second batch passed only because no run met it.
+
+A third batch followed its fix: the 12 fleets on `10f0b004`, with seeds 8400 to 8411, all of which passed. The author of the check did not run that one, and the `soak` was not part of it.
 
 The faults did meet the changes. In both batches together, this many were proposed during a fault or within 3 s of one: 203 of 474 checkpoints, 768 of 1,463 stored sums (after which votes are deleted), 169 of 388 decisions with joins, 44 of 107 removals, 64 of 185 expiries, 382 of 684 settings orders, 112 of 218 task orders, 17 of 30 upgrades.
 

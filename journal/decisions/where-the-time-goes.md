@@ -61,3 +61,32 @@ A *machine* is a peer process with its own emulated link. All share 32 cores and
 
 Peers are idle for 82 to 90% of a steady round, and the tail is short. A path's 1.4 to 1.6 s are about a third propagation, a quarter sending, and a third CPU time or the wait for a core.
 Timers take 1%. So the coordination leaves little to gain, short of fewer hops, and what remains is to give each peer less to do. [What followed](after-the-table.md) has the changes, and what stands in the way.
+
+## The table after the changes
+
+`aa88ffb4`, seed 9940, one traced run on another idle machine of the same size. It passed its checks; round 4 took 1.44 s. The machines differ, so the two tables do not measure the changes' gain.
+
+| round | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| **p99; limit, s** | **4.22; 1.92** | **1.48; 0.64** | **1.49; 0.56** |
+| limit: upload, hops, labels, commits, ms | 1078; 355; 481; 7 | 181; 355; 93; 7 | 138; 355; 64; 7 |
+| CPU time to 90%; per core, s | 44.17; 1.38 | 23.31; 0.73 | 26.32; 0.82 |
+| acknowledged: 50%, 90%, last, s | -14.15; -5.94; 1.68 | -14.94; -6.20; 0.64 | -14.25; -5.32; 0.81 |
+| closed: 50%, 90%, last, s | 1.34; 1.64; 1.95 | 0.58; 0.61; 0.75 | 0.54; 0.82; 0.95 |
+| tallied: 50%, 90%, last, s | 1.62; 1.64; 1.71 | 0.58; 0.60; 0.61 | 0.64; 0.66; 0.69 |
+| proposal received: 50%, 90%, last, s | 3.20; 3.53; 4.58 | 0.96; 1.12; 1.37 | 1.02; 1.14; 1.54 |
+| decision received: 50%, 90%, last, s | 3.51; 3.56; 3.67 | 1.25; 1.30; 1.46 | 1.32; 1.36; 1.42 |
+| labels served: 50%, 90%, last, s | 3.52; 3.61; 4.67 | 1.26; 1.31; 1.70 | 1.32; 1.36; 1.54 |
+| labels read: 50%, 90%, last, s | 4.18; 4.21; 4.69 | 1.42; 1.46; 1.70 | 1.40; 1.47; 1.54 |
+| long tail, s | 0.48 | 0.24 | 0.07 |
+| PUT vote: p50, p99, ms | 2434; 4640 | 1962; 3070 | 2102; 4208 |
+| frame: p50, p99, ms | 78; 651 | 55; 267 | 56; 220 |
+| commit: p50, p99, ms | 3; 17 | 5; 56 | 5; 52 |
+| peers to 90%: computing, run queue, disk, sending, % | 1.1; 1.2; 0.1; 3.3 | 1.7; 4.4; 0.3; 2.3 | 1.8; 4.7; 0.3; 1.9 |
+| and awaiting votes, the tally, the quorum, the decision, % | 44.4; 0.7; 45.1; 4.2 | 44.6; 0.2; 37.2; 9.3 | 52.0; 0.0; 30.8; 8.4 |
+| paths to 90%: computing, run queue, disk, sending, propagation, timer, client, ms | 188; 86; 2; 2548; 560; 127; 13 | 155; 85; 18; 376; 565; 44; 13 | 99; 174; 2; 470; 499; 63; 11 |
+| further on the last 10%'s paths, ms | 11; 46; 0; 112; 21; 1; 0 | 2; 8; 0; 19; 45; 1; 0 | 1; 4; 0; 9; 43; 0; 0 |
+| slowest links among the last 10%, % | 35 | 84 | 83 |
+
+The rounds take 2.2 to 2.7 times their limit. With less waiting for cores, the last peers of a steady round are now mostly those on thin links, and the links take about 70% of a path.
+[What stands in the way](after-the-table.md#what-stands-in-the-way) is unchanged.
