@@ -199,6 +199,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-710: a tally request used the probe count of the previous task](bugs/api-710-tally-range-of-the-previous-task.md)
 - [api-711: a phone that could not write reports an earlier final round](bugs/api-711-full-disk-lowers-a-phones-round.md)
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
+- [design-5: an exception in a phone's read or job ended the gateway](bugs/design-5-read-of-a-phone-ends-its-gateway.md)
+- [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
 - [disk-3: an idle peer did not notice a deleted `state/`](bugs/disk-3-idle-peer-misses-deleted-state.md)
@@ -232,6 +234,11 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [disk-302: `chown -R` or a logout stopped a network that had its quorum](bugs/disk-302-chown-or-logout-stops-a-network.md)
 - [disk-303: votes outlived their retention in `damaged-N/`](bugs/disk-303-votes-stay-in-damaged-files.md)
 - [disk-304: a backup could lack the sum that its database names](bugs/disk-304-backup-misses-a-replaced-sum.md)
+- [gateway-5: a gateway with a full disk served a stale state](bugs/gateway-5-full-disk-serves-stale-state.md)
+- [gateway-9: a phone's permission opened a tally to another reader](bugs/gateway-9-permission-of-a-phone-opens-a-tally.md)
+- [gateway-10: refused requests switched the task](bugs/gateway-10-refused-request-reports-readiness.md)
+- [guards-2: one phone blocked all enrollment at a server](bugs/guards-2-unknown-enrollment-key-blocks-enrollment.md)
+- [guards-6: the keys of removed servers stopped all signing](bugs/guards-6-keys-of-removed-servers-stop-signing.md)
 - [hang-1: a round with its quorum stays open after the always-on peers restart](bugs/hang-1-restart-leaves-round-open.md)
 - [hang-2: a proposer that is one height behind stalls every peer](bugs/hang-2-lagging-proposer.md)
 - [hang-3: a counting holder behind a path MTU black hole stalls the round](bugs/hang-3-mtu-black-hole.md)
@@ -386,6 +393,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [learn-301: the letters of `Quenvark!92` reached other phones](bugs/learn-301-password-letters-are-published.md)
 - [learn-302: suggestions were misspelled or fragments, and right prefixes found nothing](bugs/learn-302-misspelled-suggestions.md)
 - [learn-303: half a character disabled the whole private text](bugs/learn-303-damaged-line-disables-text.md)
+- [limits-4: a permission for an index of 10,000,000 or more was refused](bugs/limits-4-permission-of-a-high-index.md)
 - [min-1: a cut-off 20% of the registry finalized the open round](bugs/min-1-minority-finalizes.md)
 - [min-2: after a removal, a cut-off minority finalized round after round](bugs/min-2-minority-by-removals.md)
 - [min-3: losing 3 of 5 servers stalled the other 70%](bugs/min-3-dead-servers-stall-the-fleet.md)

@@ -230,9 +230,13 @@ class ClientRequests:
     def is_retained(self, round_number: int) -> bool:
         return round_number >= self._history.first_retained_round
 
-    def is_tally_permitted(self, round_number: int, permission: TallyPermission | None) -> bool:
-        """Return whether the other peers will serve this one the parts of that tally."""
-        is_own = self._authorizer.is_reader(self._identity.index, permission)
+    def is_tally_permitted(
+        self, round_number: int, permission: TallyPermission | None, phone: int | None = None
+    ) -> bool:
+        """The permission must name this peer or, if a gateway reads for a `phone`, that one."""
+        reader = self._identity.index if phone is None else phone
+        is_named = permission is not None and permission.reader == reader
+        is_own = is_named and self._authorizer.is_reader(self._identity.index, permission)
         return self._authorizer.is_tally_permitted(round_number, permission if is_own else None)
 
     def read_tally(
@@ -294,9 +298,14 @@ class ClientRequests:
         self._membership.phones.add_batch(batch)
 
     def submit_signing_key(self, member: Member, signing_key: bytes, now: float) -> None:
-        """The phone `member` has proven its Noise key. It may be unregistered or expired."""
+        """The phone `member` has proven its Noise key. It may be unregistered or expired.
+
+        The handshake also accepts key orders that the phone supplies. Its join needs the chain's.
+        """
         self._clock.advance_time(now)
         is_unused = self._history.epoch.registry.is_unused_index(member.index)
+        if is_unused and not self._history.keyring.is_authorized(member):
+            return
         if not is_unused or self._membership.phones.add_join(member):
             self._membership.phones.add_registration(member.index, signing_key)
 

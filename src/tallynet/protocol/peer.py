@@ -230,6 +230,7 @@ class Peer:
                 gateway_key,
                 lambda: self.is_ready,
                 lambda: self.lacks_quorum,
+                lambda: self._is_write_stalled,
                 lambda: self.requests.list_lost_rounds()[0],
             )
         )
@@ -372,6 +373,8 @@ class Peer:
         self._detector.record_lag(self._clock.begin_check())
         if self._is_write_stalled:
             self._outbox.count_mark(Mark.WRITE_STALLED)
+            if self.gateway is not None:
+                self.gateway.refuse_requests()
             self._clock.schedule_tick()
             return
         if (step := self._sequence.postponed) and not self._clock.check_deadline(step.deadline):

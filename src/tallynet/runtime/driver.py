@@ -407,10 +407,16 @@ class Driver(PeerDriver):
             if not self.stopped.done():
                 self._report_event(partial(self.peer.handle_job_result, callback, result))
 
+        def run_job() -> None:
+            result = None
+            try:
+                result = None if job.is_optional else job.compute_result()
+            except Exception as error:  # as in a worker, only the job fails
+                log_warning("gateway_error", reason=repr(error))
+            report_result(result)
+
         if self.admission is None or not self.admission.pool.start_job(job, report_result):
-            self._loop.call_soon(
-                lambda: report_result(None if job.is_optional else job.compute_result())
-            )
+            self._loop.call_soon(run_job)
 
     def _start_write(self, batch: WriteBatch) -> None:
         if not self.stopped.done():

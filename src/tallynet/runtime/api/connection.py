@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import math
 import socket
-import traceback
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from typing import Any, NamedTuple, cast
@@ -17,8 +16,8 @@ from tallynet.runtime.api.exchange import (
     Request,
     Response,
     check_body_size,
+    log_request_failure,
 )
-from tallynet.runtime.logs import log_warning
 from tallynet.runtime.tasks import start_background_task
 
 MAX_HEADER_BYTES = 65_536
@@ -198,10 +197,7 @@ class Connection(asyncio.Protocol):
         except (ConnectionError, TimeoutError):
             pass
         except Exception as error:
-            # The message of `error` can quote the request, and so a token.
-            frame = traceback.extract_tb(error.__traceback__)[-1]
-            location = f"{frame.filename}:{frame.lineno}"
-            log_warning("request_failed", reason=f"{type(error).__name__} at {location}")
+            log_request_failure(error)
         finally:
             self._transport.abort()
 

@@ -1,6 +1,7 @@
 """One HTTP request and its response."""
 
 import re
+import traceback
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, NamedTuple
 from urllib.parse import parse_qsl, unquote
@@ -8,6 +9,7 @@ from urllib.parse import parse_qsl, unquote
 import msgspec
 
 from tallynet.runtime.api.bodies import JSON_TYPE, ErrorBody, ErrorDetail
+from tallynet.runtime.logs import log_warning
 
 MAX_BODY_BYTES = 8 * 2**20  # a vote of 1,000,000 probes, or about 50,000 removals
 _ORIGIN = re.compile(r"\Ahttp://[^/?]*")  # of a target in absolute form
@@ -50,6 +52,7 @@ class Request:
         self.method = method.decode()
         self.path = unquote(path)
         self.path_parameters: dict[str, str] = {}  # set by the router
+        self.phone: int | None = None  # set by a gateway: the phone that has signed the request
         self.query: dict[str, str] = {}
         self.headers = dict(headers)  # the names are in lower case
         self.connection_state = connection_state  # shared by the requests of one TCP connection
@@ -69,6 +72,13 @@ class Request:
 def check_body_size(byte_count: int) -> None:
     if byte_count > MAX_BODY_BYTES:
         raise ApiError(413, "body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")
+
+
+def log_request_failure(error: Exception) -> None:
+    """The message of `error` can quote the request, and so a token."""
+    frame = traceback.extract_tb(error.__traceback__)[-1]
+    location = f"{frame.filename}:{frame.lineno}"
+    log_warning("request_failed", reason=f"{type(error).__name__} at {location}")
 
 
 def build_json_response(document: object, status: int = 200) -> Response:

@@ -181,10 +181,10 @@ class Routes:
             await self._require_final_round(round_number, timeout_seconds)
         start, stop = parse_row_range(request, self._get_settings(round_number).probe_count)
         await self._wait_until_final(0, timeout_seconds)  # until then, its keys may be out of date
-        self._check_permission(round_number, permission_text := request.query.get("permission"))
+        self._check_permission(round_number, request)
 
         def read_tallies() -> list[PagedTally] | None:
-            permission = self._check_permission(round_number, permission_text)  # keys can rotate
+            permission = self._check_permission(round_number, request)  # keys can rotate
             if not self._requests.is_retained(round_number):
                 retention = f"the first retained round is {self._requests.first_retained_round}"
                 raise ApiError(410, "expired", f"round {round_number} has no tally; {retention}")
@@ -300,17 +300,20 @@ class Routes:
     def _get_settings(self, round_number: int) -> Settings:
         return self._peer.keyring.get_settings(round_number)
 
-    def _check_permission(self, round_number: int, text: str | None) -> TallyPermission | None:
+    def _check_permission(self, round_number: int, request: Request) -> TallyPermission | None:
+        text = request.query.get("permission")
         try:
             permission = TallyPermission.parse_text(text) if text else None
         except ValueError as error:
             raise ApiError(403, "permission_required", str(error)) from error
         minimum_label_votes = self._get_settings(round_number).minimum_label_votes
-        if not self._requests.is_tally_permitted(round_number, permission):
+        if not self._requests.is_tally_permitted(round_number, permission, request.phone):
+            index = self._driver.directory.config.member.index
             message = (
                 f"labels need {minimum_label_votes} votes, so the tally needs the "
                 f"operator's permission for round {round_number} and peer "
-                f"{self._driver.directory.config.member.index}; `tallynet round permit` signs it"
+                f"{index if request.phone is None else request.phone}; "
+                "`tallynet round permit` signs it"
             )
             raise ApiError(403, "permission_required", message)
         # Where none is needed, its signature and values are unchecked, so no other peer gets it.

@@ -1,13 +1,11 @@
 """Answers the `Read` of a phone from this server's HTTP API."""
 
 import asyncio
-import contextlib
 from collections.abc import Callable
 
-from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.roles.gateway.answers import RefusalError
 from tallynet.runtime.api.application import list_routes
-from tallynet.runtime.api.exchange import ApiError, Request
+from tallynet.runtime.api.exchange import ApiError, Request, log_request_failure
 from tallynet.runtime.api.router import RouteTable
 from tallynet.runtime.driver import Driver
 from tallynet.runtime.tasks import start_background_task
@@ -26,12 +24,13 @@ READ_PATHS = (
 )
 MAX_READ_COUNT = 256  # in progress
 MAX_LARGE_READ_COUNT = 4  # of tallies and of the members, which grow with the fleet
+MAX_PHONE_SHARE = 1 / 2  # of each limit, for the reads of one phone
 
 
 class PhoneReads:
     def __init__(self, driver: Driver) -> None:
         self._table = RouteTable(route for route in list_routes(driver) if route.path in READ_PATHS)
-        self._tasks: dict[asyncio.Task[None], bool] = {}  # with whether the answer is large
+        self._tasks: dict[asyncio.Task[None], tuple[int, bool]] = {}  # the voter, and is_large
 
     def handle_read(self, read: Read, send_response: Callable[[Response, bytes], None]) -> None:
         try:
@@ -39,11 +38,12 @@ class PhoneReads:
         except ApiError as error:
             raise RefusalError("invalid_request", str(error)) from error
         is_large = request.path.endswith(("/tally", "/members"))
-        is_full = is_large and sum(self._tasks.values()) >= MAX_LARGE_READ_COUNT
-        if is_full or len(self._tasks) >= MAX_READ_COUNT:
-            raise RefusalError("overloaded", "too many reads of phones are in progress")
+        _check_capacity([voter for voter, _ in self._tasks.values()], read.voter, MAX_READ_COUNT)
+        if is_large:
+            voters = [voter for voter, is_counted in self._tasks.values() if is_counted]
+            _check_capacity(voters, read.voter, MAX_LARGE_READ_COUNT)
         task = start_background_task(self._answer_request(request, send_response))
-        self._tasks[task] = is_large
+        self._tasks[task] = (read.voter, is_large)
         task.add_done_callback(self._tasks.pop)
 
     def cancel_reads(self) -> None:
@@ -57,7 +57,15 @@ class PhoneReads:
             response = await self._table.handle_request(request)
         except ApiError as error:
             response = error.build_response()
+        except Exception as error:  # as over HTTP, it ends one request and not the peer
+            log_request_failure(error)
+            response = ApiError(503, "catching_up", "the read has failed").build_response()
         send_response(Response(response.status, response.content_type), bytes(response.body))
+
+
+def _check_capacity(active_voters: list[int], voter: int, limit: int) -> None:
+    if len(active_voters) >= limit or active_voters.count(voter) >= MAX_PHONE_SHARE * limit:
+        raise RefusalError("overloaded", "too many reads of phones are in progress")
 
 
 def _build_request(read: Read) -> Request:
@@ -71,7 +79,5 @@ def _build_request(read: Read) -> Request:
 
     request = Request(b"GET", read.target.encode(), (), read_body, {}, wait_for_capacity)
     request.query.pop("timeout", None)
-    with contextlib.suppress(ValueError):  # the route reports it
-        if TallyPermission.parse_text(request.query.get("permission", "")).reader != read.voter:
-            del request.query["permission"]
+    request.phone = read.voter
     return request

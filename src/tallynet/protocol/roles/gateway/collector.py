@@ -46,6 +46,7 @@ class Subject(NamedTuple):
     statement_type: type[ServerStatement]
     round_number: int
     voter: int | None = None
+    nonce: bytes = b""  # of a `Freshness`
 
 
 @dataclass(slots=True)
@@ -203,4 +204,5 @@ def _decode_statement(statement: bytes) -> ServerStatement | None:
 
 
 def _get_subject(statement: ServerStatement) -> Subject:
-    return Subject(type(statement), statement.round_number, getattr(statement, "voter", None))
+    voter, nonce = getattr(statement, "voter", None), getattr(statement, "nonce", b"")
+    return Subject(type(statement), statement.round_number, voter, nonce)

@@ -10,16 +10,18 @@ from tallynet.voter_protocol.statements import DecidedResult, FinalResult, Resul
 
 
 class Evidence:
-    """A certificate of a round that is undecided here counts once that round is decided."""
+    """A certificate of a round that is undecided here counts once that round is decided.
+
+    It counts only while one of its signers is registered: anybody can have the key of a removed
+    server. One suffices, since a certificate has no surplus signature and no server lies.
+    """
 
     def __init__(self, disk: Disk, history: History, view: ChainView) -> None:
         self._disk = disk
         self._history = history
         self._view = view
         rows = disk.read_rows(Table.EVIDENCE, 0)
-        self._results = {
-            name: _decode_result(Signed.decode_record(row)) for name, row in rows.items()
-        }
+        self._certificates = {name: Signed.decode_record(row) for name, row in rows.items()}
         self._verdict: tuple[int, int | None] = (0, None)  # a height, and the round at that height
 
     def add_certificate(self, certificate: Signed) -> None:
@@ -30,17 +32,31 @@ class Evidence:
         verify_certificate(certificate, lists[result.list_sequence - 1].content, type(result))
         name = result.list_sequence.to_bytes(4) + result.decision_hash
         is_undecided = result.round_number > self._history.last_final_round
-        if name not in self._results and (is_undecided or self._is_contradiction(result)):
-            self._results[name], self._verdict = result, (0, None)
+        is_stored = name in self._certificates and self._is_trusted(self._certificates[name])
+        is_relevant = is_undecided or self._is_contradiction(result)
+        if is_relevant and not is_stored and self._is_trusted(certificate):
+            self._certificates[name], self._verdict = certificate, (0, None)
             self._disk.write_row(Key(Table.EVIDENCE, 0, name), certificate.encode_record())
             self._disk.request_sync()
 
     def find_contradicted_round(self) -> int | None:
         if self._verdict[0] != self._history.height:
-            results = filter(self._is_contradiction, self._results.values())
-            first_round = min((result.round_number for result in results), default=None)
-            self._verdict = (self._history.height, first_round)
+            round_numbers = (
+                result.round_number
+                for item in self._certificates.values()
+                if self._is_contradiction(result := _decode_result(item)) and self._is_trusted(item)
+            )
+            self._verdict = (self._history.height, min(round_numbers, default=None))
         return self._verdict[1]
+
+    def _is_trusted(self, certificate: Signed) -> bool:
+        sequence = _decode_result(certificate).list_sequence
+        return any(
+            server.index not in self._history.epoch.registry.removed
+            and certificate.is_signed_by(server.index, server.public_key)
+            for item in self._history.keyring.server_lists[sequence - 1 : sequence]
+            for server in item.content.servers
+        )
 
     def _is_contradiction(self, result: Result) -> bool:
         later_lists = self._history.keyring.server_lists[result.list_sequence :]

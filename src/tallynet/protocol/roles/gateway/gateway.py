@@ -1,5 +1,6 @@
 """Connects the parts of a gateway. It lives as long as the process, across heights."""
 
+import itertools
 from collections.abc import Callable, Mapping
 from functools import partial
 from random import Random
@@ -64,6 +65,7 @@ def build_plain_handlers(
 
 
 INDEX_INTERVAL_SECONDS = 0.01  # between two batches whose vote ids are loaded
+STALL_REASON = "this server cannot write to its disk"
 
 
 class Gateway:
@@ -84,9 +86,12 @@ class Gateway:
         key: SigningKey,
         is_ready: Callable[[], bool],
         lacks_quorum: Callable[[], bool],
+        is_write_stalled: Callable[[], bool],
         list_lost_rounds: Callable[[], list[int]],
     ) -> None:
         def explain_outage() -> str:
+            if is_write_stalled():
+                return STALL_REASON
             if not is_ready():
                 return "this server is catching up"
             return "this server reaches no quorum" if lacks_quorum() else ""
@@ -98,7 +103,9 @@ class Gateway:
             environment, detector, history, view, tunnel
         )
         results = Results(environment, disk, labels, view, collector, list_lost_rounds)
-        votes = PhoneVotes(environment, detector, history, labels, view, collector)
+        votes = PhoneVotes(
+            environment, detector, history, labels, view, collector, task_files.readiness
+        )
         self._presence = presence = PhonePresence(environment, detector, history, view, is_ready)
         self._activity = activity = PhoneActivity(environment, detector, disk, history, finality)
         self.polls = ChainPolls(environment, detector, random, history, finality)
@@ -120,6 +127,9 @@ class Gateway:
             is_ready,
         )
         self._clock = clock
+        self._is_write_stalled = is_write_stalled
+        self._request_ids = itertools.count()
+        self._unanswered: dict[int, Callable[[Answer], None]] = {}  # by request id
         self.routes = Routes(
             environment,
             disk,
@@ -158,7 +168,20 @@ class Gateway:
     ) -> None:
         """See `Routes.handle_request`. The driver then collects the effects, as after any event."""
         self._clock.advance_time(now)
-        self.routes.handle_request(route, query, body, send_answer)
+        self._unanswered[request_id := next(self._request_ids)] = send_answer
+        if self._is_write_stalled():
+            self.refuse_requests()
+        else:
+            self.routes.handle_request(route, query, body, partial(self._send_answer, request_id))
+
+    def refuse_requests(self) -> None:
+        """While a write is stalled, the peer learns of no decision and no timeout fires."""
+        for request_id in list(self._unanswered):
+            self._send_answer(request_id, RefusalError("unavailable", STALL_REASON).answer)
+
+    def _send_answer(self, request_id: int, answer: Answer) -> None:
+        if (send_answer := self._unanswered.pop(request_id, None)) is not None:
+            send_answer(answer)
 
     def _dispatch_content(self, source: int, content: Content) -> None:
         self.handlers[type(content)](source, content)
@@ -174,7 +197,11 @@ class Gateway:
         return False
 
     def compute_max_body_size(self) -> int:
-        return compute_max_payload_size(self._history.epoch.settings.task) + MAX_ENVELOPE_BYTES
+        """A vote of any past or announced task gets the answer of its round, and not 413."""
+        history = self._history
+        files = history.keyring.settings.list_task_files(includes_past=True)
+        tasks = (history.get_settings(1).task, *(file.task for file in files))
+        return max(map(compute_max_payload_size, tasks)) + MAX_ENVELOPE_BYTES
 
     def check_timeouts(self) -> None:
         self.signer.check_timeouts()

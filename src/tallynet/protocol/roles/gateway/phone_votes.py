@@ -30,6 +30,7 @@ from tallynet.protocol.roles.gateway.answers import CertificateCallback, Refusal
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subject
 from tallynet.protocol.roles.gateway.transcoding import EncodedVote, transcode_vote
+from tallynet.protocol.services.task_files.readiness import TaskReadiness
 from tallynet.tally.codec import VectorCodec
 from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.codec import PayloadCodec
@@ -73,6 +74,7 @@ class PhoneVotes:
         labels: LabelStore,
         view: ChainView,
         collector: CertificateCollector,
+        readiness: TaskReadiness,
     ) -> None:
         self._outbox = environment.outbox
         self._index = environment.identity.index
@@ -82,6 +84,7 @@ class PhoneVotes:
         self._labels = labels
         self._view = view
         self._collector = collector
+        self._readiness = readiness
         self._pending: dict[Subject, _PendingVote] = {}
         self._transcoding_count = 0
 
@@ -101,6 +104,8 @@ class PhoneVotes:
 
         def handle_outcome(outcome: Signed | RefusalError) -> None:
             self._pending.pop(subject, None)
+            if isinstance(outcome, Signed):
+                self._readiness.add_voter(vote.voter, vote.ready_file_digest)
             callback(outcome)
 
         subject = Subject(Receipt, vote.round_number, vote.voter)
@@ -129,6 +134,8 @@ class PhoneVotes:
             vote_id = pending.statement.vote_id
             upload = PhoneUpload(epoch.height, voter, vote_id, encoded.slices, fragments)
             self._outbox.send_message(request.delegate, upload)
+            # The cell now waits for this vote, and the round can end before its receipt is signed.
+            self._readiness.add_voter(voter, pending.statement.ready_file_digest)
 
     def _encode_vote(self, pending: _PendingVote, cell: Cell) -> EncodedVote | None:
         """Return None while a job transcodes it. A new height can need another format."""

@@ -247,7 +247,6 @@ class Routes:
         confirmation = self._verify_request(signed, Confirmation)
         round_number, voter = confirmation.round_number, confirmation.voter
         self._phone_limiter.take_token(voter, self._clock.now)
-        self._task_files.readiness.add_voter(voter, confirmation.ready_file_digest)
         if request.body.evidence is not None:
             self._evidence.add_certificate(request.body.evidence)
             self._outbox.notify_progress()  # the driver logs a contradiction
@@ -258,6 +257,7 @@ class Routes:
         if confirmation.decision_hash != (expected := self._view.get_decision_hash(round_number)):
             message = f"the decision_hash of round {round_number} is {expected.hex()}"
             raise RefusalError("other_result", message)
+        self._task_files.readiness.add_voter(voter, confirmation.ready_file_digest)
         subject = Subject(Participation, round_number, voter)
         self._collector.collect_certificate(
             subject,
@@ -281,7 +281,6 @@ class Routes:
             raise RefusalError("round_not_open", message)
         if vote.task != (task := self._view.get_task(vote.round_number)):
             raise RefusalError("wrong_task", f"the vote is for {vote.task}; expected {task}")
-        self._task_files.readiness.add_voter(vote.voter, vote.ready_file_digest)
         payload = None
         if self._votes.needs_vector(vote):
             if transfer.size > (limit := compute_max_payload_size(vote.task)):
@@ -360,9 +359,9 @@ class Routes:
 
         self._collector.check_capacity()
         self._phone_limiter.take_token(presence.voter, self._clock.now)
-        subject = Subject(Freshness, self._view.get_status().last_final_round + 1, presence.voter)
+        entry = (self._view.get_status().last_final_round + 1, presence.voter, presence.nonce)
+        subject = Subject(Freshness, *entry)
         poll_number = self._polls.next_number
-        entry = (subject.round_number, presence.voter, presence.nonce)
         ask_signers = self._collector.create_sender(subject, freshness=(entry,))
         round_ended = RefusalError("unavailable", f"round {subject.round_number} has become final")
         self._collector.collect_certificate(subject, send_requests, send_outcome)
