@@ -100,6 +100,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Settings change through key orders, and apply at a `Final`](decisions/orders.md)
 - [Finding an outage once](decisions/outages.md)
 - [A voter did not use what its own disk has of its vote](decisions/own-vote-on-disk.md)
+- [Erasing the copies that SQLite leaves in its pages](decisions/page-erasure.md)
 - [Partial links at a cell's leader](decisions/partial-links.md)
 - [Peer sets in chunks](decisions/peer-sets.md)
 - [The Java and the Python phone](decisions/phone-clients.md)
@@ -199,6 +200,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-710: a tally request used the probe count of the previous task](bugs/api-710-tally-range-of-the-previous-task.md)
 - [api-711: a phone that could not write reports an earlier final round](bugs/api-711-full-disk-lowers-a-phones-round.md)
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
+- [clients-11: the backup of a phone lacked its labels](bugs/clients-11-backup-omits-labels.md)
+- [core-2: erased votes stayed readable in the database file](bugs/core-2-erased-votes-in-pages.md)
 - [design-5: an exception in a phone's read or job ended the gateway](bugs/design-5-read-of-a-phone-ends-its-gateway.md)
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
@@ -318,6 +321,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-800: phones never vote again after a recovery has undone a task switch](bugs/hang-800-recovery-undoes-a-task-switch.md)
 - [hang-801: partial links of many servers cause one renewal after another](bugs/hang-801-renewals-under-partial-links.md)
 - [hang-820: changing absences starve a server's removal](bugs/hang-820-changing-absences-starve-a-removal.md)
+- [leads-9: a killed backup left the key and the votes in a hidden directory](bugs/leads-9-killed-backup-leaves-key.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
 - [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)
@@ -404,6 +408,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [min-161: after removals and one join, exactly half of the peers finalized](bugs/min-161-join-after-removals.md)
 - [min-162: confirmations stayed on a cell leader that reached no quorum](bugs/min-162-confirmations-on-a-cut-off-leader.md)
 - [min-163: a phone that a round's decision registered was ready before it had confirmed that round](bugs/min-163-new-phone-is-ready-before-it-confirms.md)
+- [operator-17: a peer could not start while a backup was reading its database](bugs/operator-17-start-during-backup.md)
 - [ops-1: revoking a duplicate removed the registered device](bugs/ops-1-revoking-duplicate-removes-other.md)
 - [ops-2: `keys rotate` replaced a link to the operator key](bugs/ops-2-rotation-replaces-link.md)
 - [ops-3: a failed key command had taken effect without saying so](bugs/ops-3-failed-key-command.md)
@@ -449,6 +454,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ops-301: the status showed wrong vote counts](bugs/ops-301-status-showed-wrong-counts.md)
 - [ops-610: a server list could promise a minimum that an earlier order lowers](bugs/ops-610-server-list-ignored-unrecorded-orders.md)
 - [ops-620: the task of a failed command replaced one that was published after it](bugs/ops-620-failed-command-replaces-a-confirmed-task.md)
+- [outside-7: a backup succeeded without the blobs that it could not list](bugs/outside-7-backup-omits-unlistable-blobs.md)
+- [outside-12: a stopped peer on a read-only mount could not be backed up](bugs/outside-12-backup-of-read-only-mount.md)
 - [page-1: a stall was called a usual wait](bugs/page-1-stall-called-usual-wait.md)
 - [page-2: a dead cohort was hidden among more than 12](bugs/page-2-dead-cohort-hidden.md)
 - [page-3: an outage named no missing peer](bugs/page-3-outage-names-no-peer.md)

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import errno
 import itertools
+import os
 import shutil
 import stat
 import sys
@@ -16,6 +18,7 @@ from tallynet.runtime import backup, host_record
 from tallynet.runtime.commit_counter import CommitRecord, write_commit_record
 from tallynet.runtime.database import Owner
 from tallynet.runtime.directory import load_peer_directory
+from tallynet.runtime.files import create_staging_directory
 from tallynet.runtime.state_directory import open_storage
 from tests.cluster.support import run_command
 from tests.runtime.databases import write_batch
@@ -169,3 +172,102 @@ async def test_backup_has_a_blob_that_is_deleted_after_the_copy_of_the_database(
     await asyncio.to_thread(run_command, "peer", "backup", peer_path, tmp_path / "backup")
     with open_peer(tmp_path / "backup") as storage:
         assert storage.read_row(key) == b"value"
+
+
+@pytest.mark.parametrize("name", ["blobs", "blobs/1"])
+def test_backup_fails_if_it_cannot_list_a_directory(peer_path, tmp_path, monkeypatch, name):
+    """outside-7."""
+    (peer_path / "state/blobs/1").mkdir(parents=True)
+    scan_directory = os.scandir
+
+    def fail_listing(path):
+        if str(path) == str(peer_path / "state" / name):
+            raise OSError(errno.EIO, os.strerror(errno.EIO), str(path))
+        return scan_directory(path)
+
+    monkeypatch.setattr(os, "scandir", fail_listing)
+    output = run_command("peer", "backup", peer_path, tmp_path / "backup", exit_code=1)
+    assert f"state/{name}: Input/output error" in output
+    assert not (tmp_path / "backup").exists()
+
+
+@pytest.mark.parametrize("has_wal", [False, True])
+@run_async
+async def test_backup_of_a_stopped_peer_creates_no_file_in_its_directory(
+    peer_path, tmp_path, has_wal
+):
+    """outside-12. A read-only mount refuses SQLite's `-wal` and `-shm` files."""
+    with open_peer(peer_path) as storage:
+        await write_version(storage, 1)
+        if has_wal:
+            ignore = shutil.ignore_patterns("*-shm")
+            peer_path = shutil.copytree(peer_path, tmp_path / "snapshot", ignore=ignore)
+    paths = set(peer_path.rglob("*"))
+    await asyncio.to_thread(run_command, "peer", "backup", peer_path, tmp_path / "backup")
+    assert set(peer_path.rglob("*")) == paths
+    with open_peer(tmp_path / "backup") as storage:
+        assert set(map(storage.read_row, KEYS)) == {encode_version(1)}
+
+
+def test_backup_is_whole_if_the_stopped_peer_starts_during_the_copy(
+    peer_path, tmp_path, monkeypatch
+):
+    asyncio.run(store_versions(peer_path, 1))
+    copy_file = shutil.copyfile
+
+    def copy_torn_database(source, destination, **options):
+        if not str(source).endswith(".sqlite"):
+            return copy_file(source, destination, **options)
+        asyncio.run(store_versions(peer_path, 2))
+        return destination.write_bytes(b"torn")
+
+    async def read_rows():
+        with open_peer(tmp_path / "backup") as storage:
+            return set(map(storage.read_row, KEYS))
+
+    monkeypatch.setattr(shutil, "copyfile", copy_torn_database)
+    run_command("peer", "backup", peer_path, tmp_path / "backup")
+    assert asyncio.run(read_rows()) == {encode_version(2)}
+
+
+def test_backup_removes_what_a_killed_one_has_left_under_another_name(peer_path, tmp_path):
+    """leads-9."""
+    (parent := tmp_path / "backups").mkdir()
+    for name in (".monday.k2x_9abc.partial", ".notes.partial"):
+        (parent / name).mkdir()
+        (parent / name / "peer.key").touch()
+    with create_staging_directory(parent, parent / "running") as running_path:
+        (parent / ".sunday.k2x_9abc.partial").mkdir()
+        (parent / ".sunday.k2x_9abc.partial/peer.key").touch()
+        (running_path / "peer.key").touch()
+        run_command("peer", "backup", peer_path, parent / "tuesday")
+        assert set(os.listdir(parent)) == {".notes.partial", running_path.name, "tuesday"}
+
+
+@pytest.mark.parametrize("has_config", [False, True])
+def test_backup_of_a_phone_has_all_of_its_files(tmp_path, has_config):
+    """clients-11. A phone that has enrolled with a ticket may have no `peer.json`."""
+    rows = (f"127.0.0.1,{7000 + i},{8000 + i},{'yes' * (i == 2)}" for i in range(3))
+    (roster_path := tmp_path / "roster.csv").write_text(
+        "\n".join(["host,port,api_port,intermittent", *rows])
+    )
+    sizes = ("--probes", 4, "--classes", 10)
+    run_command("cluster", "init", tmp_path / "network", "--roster", roster_path, *sizes)
+    path = tmp_path / "network/peers/0002"
+    if not has_config:
+        (path / "peer.json").unlink()
+    (path / "state/labels").mkdir()
+    for name in (
+        "state/phone.bin",
+        "state/labels/1.npz",
+        "state/task-00",
+        "newest_server_list.bin",
+    ):
+        (path / name).write_text(name)
+
+    run_command("peer", "backup", path, tmp_path / "backup")
+
+    def read_files(root):
+        return {p.relative_to(root): p.read_bytes() for p in root.rglob("*") if p.is_file()}
+
+    assert read_files(tmp_path / "backup") == read_files(path)

@@ -89,3 +89,17 @@ async def test_only_a_failing_device_makes_a_blob_count_as_lost(
         fail_reads(monkeypatch, code)
         assert storage.read_row(LATER) is None
         assert bool(storage.list_names(Table.BLOB, 2)) == is_kept
+
+
+@pytest.mark.parametrize(("name", "expected_names"), [("", []), ("1", []), ("1/61", [b"b"])])
+@run_async
+async def test_deleted_files_are_found_without_a_read(tmp_path, name, expected_names):
+    """leads-3."""
+    await store_rows(tmp_path)
+    with open_database(tmp_path) as storage:
+        assert not storage.discard_missing_blobs()
+        (tmp_path / BLOB_DIRECTORY_NAME / name).rename(tmp_path / "deleted")
+        assert storage.discard_missing_blobs()
+        assert storage.list_names(Table.BLOB, 1) == expected_names
+        assert bool(storage.list_names(Table.BLOB, 2)) == bool(name)
+        assert not storage.discard_missing_blobs()

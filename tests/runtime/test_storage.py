@@ -1,7 +1,6 @@
 """The database returns what was committed, or reports damage."""
 
 import contextlib
-import functools
 import hashlib
 import random
 import shutil
@@ -13,7 +12,7 @@ import pytest
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.interface import Key, Table, WriteBatch
-from tallynet.runtime import database
+from tallynet.runtime import checkpointer, database
 from tallynet.runtime.database import (
     DATABASE_NAME,
     DatabaseDamagedError,
@@ -76,14 +75,16 @@ async def test_commits_are_fsynced_to_a_write_ahead_log(tmp_path, journal_mode):
 
 
 @run_async
-async def test_start_is_refused_if_a_reader_blocks_the_checkpoint(tmp_path, monkeypatch):
-    monkeypatch.setattr(sqlite3, "connect", functools.partial(sqlite3.connect, timeout=0))
+async def test_start_syncs_the_wal_if_a_reader_blocks_the_checkpoint(tmp_path, monkeypatch):
+    """A killed process can leave a commit in it that was never fsynced."""
+    synced_paths = []
+    monkeypatch.setattr(checkpointer, "sync_path", synced_paths.append)
     await store_rows(tmp_path)
     with contextlib.closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as reader:
         reader.executescript("BEGIN; SELECT count(*) FROM entries")
         execute_statement(tmp_path, "PRAGMA user_version = 1")
-        with pytest.raises(StorageUnavailableError, match="another program"):
-            open_storage(tmp_path, OWNER)
+        with open_database(tmp_path):
+            assert synced_paths == [tmp_path / f"{DATABASE_NAME}-wal"]
 
 
 @run_async

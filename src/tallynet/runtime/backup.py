@@ -1,14 +1,19 @@
-"""A consistent copy of a peer directory, whether or not its peer runs."""
+"""A consistent copy of a peer directory, whether or not its peer runs.
+
+It copies every file except those that it names, so a new kind of data needs no change here.
+"""
 
 import asyncio
 import contextlib
+import os
 import shutil
+from fnmatch import fnmatchcase
 from pathlib import Path
 
 from tallynet.errors import OperatorError
-from tallynet.runtime.blob_files import copy_blob_files
+from tallynet.runtime.blob_files import PARTIAL_NAME
 from tallynet.runtime.commit_counter import get_counter_path, read_commit_record
-from tallynet.runtime.commit_marker import UNMATCHED_STAMP
+from tallynet.runtime.commit_marker import STAMP_NAME, UNMATCHED_STAMP
 from tallynet.runtime.database import (
     DATABASE_NAME,
     DatabaseDamagedError,
@@ -20,18 +25,27 @@ from tallynet.runtime.database import (
 )
 from tallynet.runtime.directory import (
     CONFIG_NAME,
-    CONTACTS_NAME,
-    GENESIS_NAME,
-    KEY_NAME,
     PHONE_STATE_NAME,
-    SERVER_LIST_NAME,
     STATE_NAME,
     TICKET_NAME,
     load_peer_directory,
 )
-from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, create_file, stage_directory
-from tallynet.runtime.gateway.config import GATEWAY_CONFIG_NAME, TLS_CERTIFICATE_NAME, TLS_KEY_NAME
+from tallynet.runtime.files import (
+    PRIVATE_DIRECTORY_MODE,
+    STAGING_PATTERN,
+    create_file,
+    stage_directory,
+)
+from tallynet.runtime.rollback_markers import COMMITS_NAME
+from tallynet.runtime.state_directory import QUARANTINE_NAME
 from tallynet.runtime.storage import Storage
+
+# Entries of `state/`: databases, rollback markers, and incomplete files.
+_OMITTED_PATTERNS = (
+    *("*.sqlite", "*.sqlite-*", "damaged-*", QUARANTINE_NAME),
+    *(STAMP_NAME, "commit-*"),
+    *(PARTIAL_NAME, STAGING_PATTERN, "lost+found"),
+)
 
 
 def back_up_peer(peer_path: Path, output_directory: Path) -> None:
@@ -40,40 +54,77 @@ def back_up_peer(peer_path: Path, output_directory: Path) -> None:
     `output_directory` gets its content only once that is verified and durable. The peer must not
     run in this process, since closing a second descriptor of a file releases SQLite's locks.
     """
-    directory = load_peer_directory(peer_path)
-    owner = Owner(directory.genesis_digest, directory.config.member.index)
-    source = directory.state_path / DATABASE_NAME
-    is_phone = directory.config.member.is_intermittent
-    if not (source.exists() or is_phone):
-        raise OperatorError(f"{source} does not exist, so there is no state to back up")
+    state_path, names = peer_path / STATE_NAME, os.listdir(peer_path)
+    if output_directory.resolve().is_relative_to(state_path.resolve()):
+        raise OperatorError(f"{output_directory} is in {state_path}; expected a path outside it")
+    owner = None if TICKET_NAME in names and CONFIG_NAME not in names else _find_owner(peer_path)
+    source = state_path / DATABASE_NAME
     with stage_directory(output_directory) as staging_path:
-        gateway_names = (GATEWAY_CONFIG_NAME, TLS_CERTIFICATE_NAME, TLS_KEY_NAME)
-        optional_names = (CONTACTS_NAME, SERVER_LIST_NAME, TICKET_NAME, *gateway_names)
-        for name in (CONFIG_NAME, KEY_NAME, GENESIS_NAME, *optional_names):
-            if name not in optional_names or (peer_path / name).exists():
-                shutil.copy(peer_path / name, staging_path / name)
-        (staging_path / STATE_NAME).mkdir(PRIVATE_DIRECTORY_MODE)
-        if is_phone and (state := peer_path / PHONE_STATE_NAME).exists():
-            shutil.copy(state, staging_path / PHONE_STATE_NAME)  # it is only replaced whole
-            return
-        if not source.exists():
-            return
-        destination = staging_path / STATE_NAME / DATABASE_NAME
-        commit_count = _read_commit_count(source)
         try:
-            # A sum that the database names may be replaced and deleted right after its copy, or
-            # may have been stored just before it.
-            copy_blob_files(directory.state_path, staging_path / STATE_NAME)
-            _copy_database(source, destination)
-            copy_blob_files(directory.state_path, staging_path / STATE_NAME)
-            asyncio.run(_verify_database(destination, owner, commit_count))
+            with translate_errors(output_directory):
+                _copy_peer_files(peer_path, staging_path)
+                if owner is not None:
+                    _copy_server_state(source, staging_path / STATE_NAME / DATABASE_NAME, owner)
         except DatabaseDamagedError as error:
             raise OperatorError(
                 f"{source} is damaged: {error}. Restart the peer, which repairs it, and repeat "
                 "this command once it is ready"
             ) from error
         except StorageUnavailableError as error:
-            raise OperatorError(f"cannot write a backup to {output_directory}: {error}") from error
+            message = f"cannot back up {peer_path} to {output_directory}: {error}"
+            raise OperatorError(message) from error
+
+
+def _find_owner(peer_path: Path) -> Owner | None:
+    """Return None for a phone that has no database, or has imported it."""
+    directory = load_peer_directory(peer_path)
+    names = [entry.name for entry in _list_entries(directory.state_path)]
+    if directory.config.member.is_intermittent:
+        if Path(PHONE_STATE_NAME).name in names or DATABASE_NAME not in names:
+            return None
+    elif DATABASE_NAME not in names:
+        path = directory.state_path / DATABASE_NAME
+        raise OperatorError(f"{path} does not exist, so there is no state to back up")
+    return Owner(directory.genesis_digest, directory.config.member.index)
+
+
+def _copy_peer_files(peer_path: Path, destination: Path) -> None:
+    """The only subdirectory that is the peer's own is `state/`."""
+    for entry in _list_entries(peer_path):
+        if entry.is_file() and entry.name != COMMITS_NAME:
+            shutil.copy(entry.path, destination)
+    _copy_new_files(peer_path / STATE_NAME, destination / STATE_NAME)
+
+
+def _copy_server_state(source: Path, destination: Path, owner: Owner) -> None:
+    """A sum that the database names may be deleted right after its copy, or stored just before.
+
+    So the blobs are copied before the database, by the caller, and again after it.
+    """
+    commit_count = _read_commit_count(source)
+    _copy_database(source, destination)
+    _copy_new_files(source.parent, destination.parent)
+    asyncio.run(_verify_database(destination, owner, commit_count))
+
+
+def _copy_new_files(source: Path, destination: Path) -> None:
+    """Files precede subdirectories, so a phone's copy has the labels that its state counts on."""
+    destination.mkdir(PRIVATE_DIRECTORY_MODE, exist_ok=True)
+    for entry in sorted(_list_entries(source), key=os.DirEntry.is_dir):
+        if any(fnmatchcase(entry.name, pattern) for pattern in _OMITTED_PATTERNS):
+            continue
+        if entry.is_dir():
+            _copy_new_files(Path(entry.path), destination / entry.name)
+        elif entry.is_file() and not (destination / entry.name).exists():
+            with contextlib.suppress(FileNotFoundError):  # it has expired or is replaced
+                shutil.copy(entry.path, destination)
+
+
+def _list_entries(path: Path) -> list[os.DirEntry[str]]:
+    """Unlike `os.walk` and `Path.exists`, it takes no other error for absence."""
+    with contextlib.suppress(FileNotFoundError), os.scandir(path) as entries:
+        return list(entries)
+    return []
 
 
 def _read_commit_count(path: Path) -> int:
@@ -84,14 +135,45 @@ def _read_commit_count(path: Path) -> int:
 
 def _copy_database(source_path: Path, destination_path: Path) -> None:
     """One read transaction copies all pages. It delays the peer's checkpoints, and no commit."""
-    create_file(destination_path, b"")
+    is_copied = _copy_closed_database(source_path, destination_path)
     with (
         translate_errors(source_path),
-        contextlib.closing(connect_database(source_path, is_writable=False)) as source,
         contextlib.closing(connect_database(destination_path, is_writable=True)) as destination,
     ):
-        source.backup(destination)
+        if not is_copied:
+            with contextlib.closing(connect_database(source_path, is_writable=False)) as source:
+                source.backup(destination)
         replace_stamp(destination, UNMATCHED_STAMP)
+
+
+def _copy_closed_database(source_path: Path, destination_path: Path) -> bool:
+    """Return False, and leave an empty database, if a process has had the source open meanwhile.
+
+    Such a process has a `-shm` file. SQLite would create one, which a read-only mount refuses.
+    """
+    versions = _read_file_versions(source_path)
+    paths = {suffix: Path(f"{destination_path}{suffix}") for suffix in versions}
+    if "-shm" not in versions:
+        with contextlib.suppress(FileNotFoundError):
+            for suffix, path in paths.items():
+                create_file(path, b"")
+                shutil.copyfile(f"{source_path}{suffix}", path)
+        if _read_file_versions(source_path) == versions:
+            return True
+    for path in paths.values():
+        path.unlink(missing_ok=True)
+    create_file(destination_path, b"")
+    return False
+
+
+def _read_file_versions(path: Path) -> dict[str, tuple[int, int, int]]:
+    """Return the inode, size and ctime of each of SQLite's files that exists, by its suffix."""
+    versions = {}
+    for suffix in ("", "-wal", "-shm"):
+        with contextlib.suppress(FileNotFoundError):
+            status = os.stat(f"{path}{suffix}")
+            versions[suffix] = (status.st_ino, status.st_size, status.st_ctime_ns)
+    return versions
 
 
 async def _verify_database(path: Path, owner: Owner, commit_count: int) -> None:

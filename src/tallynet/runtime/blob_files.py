@@ -9,18 +9,20 @@ import errno
 import os
 import re
 import shutil
+import time
 from pathlib import Path
 
 from tallynet.protocol.interface import Key, Table, WriteBatch
-from tallynet.runtime.database import compute_checksum, translate_errors
+from tallynet.runtime.database import compute_checksum
 from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, write_new_file
 from tallynet.runtime.logs import log_warning
 
 BLOB_DIRECTORY_NAME = "blobs"
 _CHECKSUM_BYTES = 4
-_PARTIAL_NAME = "partial"  # of the file that is being written
+PARTIAL_NAME = "partial"  # of the file that is being written
 _ROUND_PATTERN, _NAME_PATTERN = re.compile("[1-9][0-9]*"), re.compile("(?:[0-9a-f]{2})+")
 _LOSS_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.EIO)
+_TIMESTAMP_RESOLUTION_NS = 2 * 10**9  # changes within it can leave a directory's ctime as it is
 
 
 class BlobFiles:
@@ -29,9 +31,9 @@ class BlobFiles:
     def __init__(self, state_path: Path) -> None:
         self._path = state_path / BLOB_DIRECTORY_NAME
         self._names: dict[int, set[bytes]] = {}  # by round: of the files that are fsynced
+        self._versions: dict[int, tuple[int, int]] = {}  # by round: its inode and ctime, as listed
         for round_number in self._list_rounds():
-            names = filter(_NAME_PATTERN.fullmatch, os.listdir(self._path / str(round_number)))
-            self._names[round_number] = set(map(bytes.fromhex, names))
+            self._names[round_number] = self._list_files(round_number)
 
     def list_names(self, round_number: int) -> list[bytes]:
         return list(self._names.get(round_number, ()))
@@ -52,6 +54,18 @@ class BlobFiles:
         self._names[key.number].remove(key.name)
         return None
 
+    def discard_missing_names(self) -> bool:
+        """Return whether a listed file has disappeared. It lists only the changed directories."""
+        has_loss = False
+        self._versions = {n: item for n, item in self._versions.items() if n in self._names}
+        for round_number, names in self._names.items():
+            if names and (missing := self._find_missing_names(round_number)):
+                path = self._path / str(round_number)
+                log_warning("blob_damaged", path=str(path), missing_files=len(missing))
+                names -= missing
+                has_loss = True
+        return has_loss
+
     def remove_names(self, batch: WriteBatch) -> None:
         """Call it before the files of `batch` are deleted."""
         for key in batch.deletions:
@@ -64,6 +78,7 @@ class BlobFiles:
         for key in batch.rows:
             if key.number >= batch.truncations.get(Table.BLOB, 0):
                 self._names.setdefault(key.number, set()).add(key.name)
+                self._versions.pop(key.number, None)
 
     def write_files(self, batch: WriteBatch) -> None:
         directories = {self._get_path(key).parent for key in batch.rows}
@@ -73,7 +88,7 @@ class BlobFiles:
             if not directory.is_dir():
                 directory.mkdir(PRIVATE_DIRECTORY_MODE)
                 sync_directory(directory.parent)
-        partial_path = self._path / _PARTIAL_NAME
+        partial_path = self._path / PARTIAL_NAME
         partial_path.unlink(missing_ok=True)
         for key, value in batch.rows.items():
             write_new_file(partial_path, _encode_checksum(key, value) + value)
@@ -90,6 +105,24 @@ class BlobFiles:
                 if round_number < first_round:
                     shutil.rmtree(self._path / str(round_number))
 
+    def _find_missing_names(self, round_number: int) -> set[bytes]:
+        names = self._names[round_number]
+        try:
+            status = os.stat(f"{self._path}/{round_number}")
+            if (version := (status.st_ino, status.st_ctime_ns)) == self._versions.get(round_number):
+                return set()
+            is_settled = time.time_ns() > status.st_ctime_ns + _TIMESTAMP_RESOLUTION_NS
+            missing = names - self._list_files(round_number)
+        except OSError as error:
+            return set(names) if error.errno in _LOSS_ERRORS else set()
+        if is_settled:
+            self._versions[round_number] = version
+        return missing
+
+    def _list_files(self, round_number: int) -> set[bytes]:
+        names = filter(_NAME_PATTERN.fullmatch, os.listdir(self._path / str(round_number)))
+        return set(map(bytes.fromhex, names))
+
     def _list_rounds(self) -> list[int]:
         with contextlib.suppress(FileNotFoundError):
             return list(map(int, filter(_ROUND_PATTERN.fullmatch, os.listdir(self._path))))
@@ -97,22 +130,6 @@ class BlobFiles:
 
     def _get_path(self, key: Key) -> Path:
         return self._path / str(key.number) / key.name.hex()
-
-
-def copy_blob_files(state_path: Path, destination_state_path: Path) -> None:
-    """Copy the blobs that the destination lacks. A running peer may add and delete some."""
-    source, destination = (
-        state_path / BLOB_DIRECTORY_NAME,
-        destination_state_path / BLOB_DIRECTORY_NAME,
-    )
-    with translate_errors(destination):
-        for directory, _, names in os.walk(source):
-            target = destination / Path(directory).relative_to(source)
-            target.mkdir(PRIVATE_DIRECTORY_MODE, exist_ok=True)
-            for name in filter(_NAME_PATTERN.fullmatch, names):
-                with contextlib.suppress(FileNotFoundError):  # it has expired or is replaced
-                    if not (target / name).exists():
-                        shutil.copy(Path(directory, name), target)
 
 
 def split_batch(batch: WriteBatch) -> tuple[WriteBatch, WriteBatch]:

@@ -14,6 +14,7 @@ from msgspec import Struct
 from tallynet.errors import OperatorError
 from tallynet.protocol.interface import WriteBatch
 from tallynet.protocol.versions import NEWEST_VERSION, OLDEST_VERSION, ReleaseTooOldError
+from tallynet.runtime.page_eraser import MAX_PAGE_COUNT
 
 DATABASE_NAME = "peer.sqlite"
 MINIMUM_SQLITE_VERSION = (3, 36)  # `serialize`; UPSERT needs 3.24
@@ -47,6 +48,7 @@ _PRAGMAS = (
     "journal_size_limit = 4194304",  # shrink the WAL again after a large transaction
     "cell_size_check = ON",  # detect a damaged page before modifying it
     "secure_delete = ON",  # overwrite the pages of expired votes
+    f"max_page_count = {MAX_PAGE_COUNT}",  # 893 GB
     "wal_autocheckpoint = 0",  # `Storage` runs the checkpoints, and records them in the header
     "temp_store = MEMORY",  # write nothing outside state/
 )

@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import glob
 import itertools
 import os
 import shutil
@@ -18,6 +17,7 @@ PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
 PUBLIC_FILE_MODE = 0o644
 _STAGING_SUFFIX = ".partial"
+STAGING_PATTERN = f".*.{'[a-z0-9_]' * 8}{_STAGING_SUFFIX}"  # `mkdtemp` adds 8 characters
 _COMMIT_MARKER_NAME = ".committed"  # in a staging directory whose entries are being moved out
 _MAX_FSYNC_COUNT = 256
 _lock_descriptors: set[int] = set()
@@ -32,7 +32,7 @@ def create_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> No
 def write_new_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> None:
     """Create `path`, which must not exist, and fsync it. The caller syncs its directory."""
     create_file(path, content, mode)
-    _sync_path(path)
+    sync_path(path)
 
 
 def replace_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> None:
@@ -117,10 +117,14 @@ def create_staging_directory(parent: Path, target: Path) -> Iterator[Path]:
 
 
 def _remove_abandoned_directories(parent: Path, target: Path) -> None:
-    """Remove what a killed process has staged. A live one writes only after it has the lock."""
-    for path in parent.glob(f"{glob.escape(_format_staging_prefix(target))}*{_STAGING_SUFFIX}"):
+    """Remove what killed processes have staged, for any target, since it may have private keys.
+
+    A live process writes only after it has the lock. `_resume_commit` handles a committed one.
+    """
+    for path in parent.glob(STAGING_PATTERN):
         with contextlib.suppress(OSError), lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB):
-            if parent == target or os.listdir(path):
+            names = os.listdir(path)
+            if (parent == target or names) and _COMMIT_MARKER_NAME not in names:
                 shutil.rmtree(path)
 
 
@@ -169,7 +173,7 @@ def create_private_directory(path: Path) -> None:
 
 def sync_directory(path: Path) -> None:
     """Make the creation, renaming and deletion of the entries of `path` durable."""
-    _sync_path(path)
+    sync_path(path)
 
 
 def sync_tree(path: Path) -> None:
@@ -180,7 +184,7 @@ def sync_tree(path: Path) -> None:
         _sync_file_system(path)
         return
     for entry in itertools.chain(first_paths, paths):
-        _sync_path(entry)
+        sync_path(entry)
 
 
 def _sync_file_system(path: Path) -> None:
@@ -192,7 +196,7 @@ def _sync_file_system(path: Path) -> None:
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(path))
 
 
-def _sync_path(path: Path) -> None:
+def sync_path(path: Path) -> None:
     with _open_descriptor(path) as descriptor:
         if sys.platform == "darwin":  # there, fsync does not flush the drive's cache
             fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)

@@ -27,7 +27,7 @@ from tallynet.runtime.storage import Storage, list_database_files
 # A new database has the first name while it is written, and the second once it is fsynced.
 _INCOMPLETE_NAME = "incomplete.sqlite"
 _REPLACEMENT_NAME = "replacement.sqlite"
-_QUARANTINE_NAME = "quarantine"  # a directory damaged-N, while it is being filled
+QUARANTINE_NAME = "quarantine"  # a directory damaged-N, while it is being filled
 _READ_BYTES = 2**20
 
 
@@ -106,12 +106,12 @@ def _install_replacement(state_path: Path, reason: str, lost_row_count: int | No
     """Move what is left of the old database to a new directory damaged-N."""
     path, names = state_path / DATABASE_NAME, os.listdir(state_path)
     old_paths = [file for file in list_database_files(path) if file.name in names]
-    if {DATABASE_NAME, f"{DATABASE_NAME}-wal", _QUARANTINE_NAME}.intersection(names):
+    if {DATABASE_NAME, f"{DATABASE_NAME}-wal", QUARANTINE_NAME}.intersection(names):
         destination = _find_archive_path(state_path)
         log_warning(
             "database_damaged", reason=reason, moved_to=str(destination), lost_rows=lost_row_count
         )
-        (quarantine_path := state_path / _QUARANTINE_NAME).mkdir(exist_ok=True)
+        (quarantine_path := state_path / QUARANTINE_NAME).mkdir(exist_ok=True)
         # The main file moves first: without its WAL, it would pass for a valid older database.
         for file in old_paths:
             file.rename(quarantine_path / file.name)

@@ -10,6 +10,7 @@ from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.versions import OLDEST_VERSION
 from tallynet.runtime.blob_files import BlobFiles, split_batch
+from tallynet.runtime.checkpointer import Checkpointer, measure_wal
 from tallynet.runtime.commit_counter import CommitCounter, CommitRecord, get_counter_path
 from tallynet.runtime.database import (
     HEADER_KEY,
@@ -31,10 +32,10 @@ from tallynet.runtime.database import (
     verify_row,
 )
 from tallynet.runtime.key_index import KeyIndex
+from tallynet.runtime.page_eraser import PageEraser
 from tallynet.runtime.rollback_markers import DatabaseSummary, RollbackMarkers
 from tallynet.runtime.writer_thread import WriterThread
 
-MAX_WAL_BYTES = 4 * 2**20
 # The WAL has old versions of rows, so a commit that erases rows of these tables empties it.
 _VOTE_TABLES = (Table.VOTE, Table.FRAGMENT, Table.CLOSED_SET)
 
@@ -70,6 +71,7 @@ class Storage:
         self._markers: RollbackMarkers | None = None
         self._marked_count = 0  # later commits count on from it, so no count is used twice
         self.origin = DiskOrigin.UNVERIFIED
+        self._is_writing = False  # also while a failed write waits for its retry
         # Always a subset of the committed keys: a key is added after the commit that stores it,
         # and removed before the commit that deletes it.
         self._index = KeyIndex()
@@ -79,6 +81,7 @@ class Storage:
             self._modification_time_ns = _read_modification_time(path)  # before any write
             verify_file_version(path)
             main_commit_count = read_main_commit_count(path, owner)
+            eraser = resources.enter_context(contextlib.closing(PageEraser(path)))
             # The writer is closed last, since only it can fold the WAL into the main file.
             writer_resources = resources.enter_context(contextlib.ExitStack())
             self._reader = connect_database(path, is_writable=False)
@@ -88,17 +91,19 @@ class Storage:
             header = self._first_header = self._verify_database(main_commit_count)
             self._decided_height = self._index.find_last_number(Table.DECISION)
             self._verify_commit_count(header, minimum_commit_count)
-            self.commit_count = self._checkpoint_count = header.commit_count
+            self.commit_count = header.commit_count
             self._is_upgrading = header.format_version < OLDEST_VERSION
             self.format_version = max(header.format_version, OLDEST_VERSION)  # of the next commit
-            self._is_checkpoint_due = False
             self._writer = connect_database(path, is_writable=True)
             writer_resources.callback(self._writer.close)
             self._write_cursor = resources.enter_context(contextlib.closing(self._writer.cursor()))
             self._enable_wal()
-            self._sync_recovered_commits()
-            # No file of the database has a fragment of this height or an earlier one.
-            self.erased_height = self._find_erased_height()
+            self._checkpointer = Checkpointer(path, self._writer, eraser, header.checkpoint_count)
+            self._checkpointer.sync_recovered_commits(self.commit_count)
+            # No committed row has a fragment of this height or an earlier one.
+            self._deleted_height = self._find_erased_height()
+            # Nor has any file of the database.
+            self.erased_height = 0 if self._checkpointer.is_due else self._deleted_height
             self._counter.write_record(CommitRecord(self.commit_count, self._decided_height))
             self._file_states = {str(file): file.stat() for file in list_database_files(path)}
             self._blobs = BlobFiles(path.parent)
@@ -157,17 +162,17 @@ class Storage:
         """
         batch, blob_batch = split_batch(batch)
         self._blobs.remove_names(blob_batch)
+        is_erasure = any(key.table is Table.VOTE_IDS for key in batch.rows)
         for table, start in batch.discards.items():
             self._index.discard_keys(table, start)
         for key in batch.deletions:
             if self._index.has_key(*key):
                 self._index.remove_key(*key)
-                self._is_checkpoint_due |= key.table in _VOTE_TABLES
+                is_erasure |= key.table in _VOTE_TABLES
         for table, limit in batch.truncations.items():
             key_count = self._index.key_count
             self._index.truncate_table(table, limit)
-            self._is_checkpoint_due |= table in _VOTE_TABLES and self._index.key_count < key_count
-        self._is_checkpoint_due |= any(key.table is Table.VOTE_IDS for key in batch.rows)
+            is_erasure |= table in _VOTE_TABLES and self._index.key_count < key_count
         new_keys = [
             key
             for key in batch.rows
@@ -184,36 +189,39 @@ class Storage:
             self._owner,
             row_count,
             record.commit_count,
-            self._checkpoint_count,
+            self._checkpointer.checkpoint_count,
             self._first_header.stamp if self._markers is None else self._markers.stamp,
         )
 
         def commit() -> None:
+            self._checkpointer.is_due |= is_erasure
             with translate_errors(self._path):
                 self._check_files()  # first, so that a copy in their place is not modified
                 if self._is_upgrading:
                     erase_free_pages(self._write_cursor)
-                    self._is_upgrading, self._is_checkpoint_due = False, True
+                    self._is_upgrading, self._checkpointer.is_due = False, True
                 self._blobs.write_files(blob_batch)
                 commit_batch(self._write_cursor, batch, header)
                 self._check_files()
                 self._counter.write_record(record)
                 if self._markers is not None:
                     self._markers.write_record(record)
-                self._run_due_checkpoint(record.commit_count)
+                self._checkpointer.run_due_checkpoint(record.commit_count)
                 self._blobs.delete_files(blob_batch)  # after the decision that allows it
 
         def finish_write(error: Exception | None) -> None:
             if error is None:
-                self.commit_count = commit_count
+                self.commit_count, self._is_writing = commit_count, False
                 self._blobs.add_names(blob_batch)
                 for key in new_keys:
                     self._index.add_key(*key)
+                self._deleted_height = min(decided_height, self._find_erased_height())
                 # Until a checkpoint, the WAL still has the deleted rows.
-                limit = self.erased_height if self._is_checkpoint_due else decided_height
-                self.erased_height = min(limit, self._find_erased_height())
+                limit = self.erased_height if self._checkpointer.is_due else decided_height
+                self.erased_height = min(limit, self._deleted_height)
             on_done(error)
 
+        self._is_writing = True
         self._thread.submit_job(commit, finish_write)
 
     def verify_files(self) -> None:
@@ -221,32 +229,31 @@ class Storage:
         with translate_errors(self._path):
             self._check_files()
 
+    def discard_missing_blobs(self) -> bool:
+        """Stop listing the blobs whose files have disappeared. Return whether there were any."""
+        return self._blobs.discard_missing_names()
+
+    def retry_checkpoint(self) -> None:
+        """Finish an erasure that a reader has blocked, since an idle peer has no next commit."""
+        commit_count, is_erased = self.commit_count, False
+
+        def run_checkpoint() -> None:
+            nonlocal is_erased
+            self._checkpointer.run_due_checkpoint(commit_count)
+            is_erased = not self._checkpointer.is_due
+
+        def finish_checkpoint(_: Exception | None) -> None:
+            if is_erased:  # after an error, the next commit reports it
+                self.erased_height = self._deleted_height
+
+        if self._checkpointer.is_due and not self._is_writing:
+            self._thread.submit_job(run_checkpoint, finish_checkpoint)
+
     def _find_erased_height(self) -> int:
         open_height = self._index.find_last_number(Table.DECISION) + 1
         return (
             min(open_height, self._index.find_first_named_number(Table.FRAGMENT, open_height)) - 1
         )
-
-    def _run_due_checkpoint(self, commit_count: int) -> None:
-        """One that fails or is blocked loses nothing, and is repeated after the next commit."""
-        if not self._is_checkpoint_due and self._measure_wal() <= MAX_WAL_BYTES:
-            return
-        (timeout_ms,) = self._writer.execute("PRAGMA busy_timeout").fetchone()
-        self._writer.execute("PRAGMA busy_timeout = 0").fetchall()
-        with contextlib.suppress(StorageUnavailableError), translate_errors(self._path):
-            if self._empty_wal():
-                self._checkpoint_count, self._is_checkpoint_due = commit_count, False
-        self._writer.execute(f"PRAGMA busy_timeout = {timeout_ms}").fetchall()
-
-    def _measure_wal(self) -> int:
-        with contextlib.suppress(FileNotFoundError):
-            return os.stat(f"{self._path}-wal").st_size
-        return 0
-
-    def _empty_wal(self) -> bool:
-        """Copy the WAL to the main file, and truncate it. Return False if a reader blocks that."""
-        is_blocked, _, _ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
-        return not is_blocked
 
     def _select_values(self, query: str, key_prefix: tuple[Any, ...]) -> dict[bytes, bytes]:
         with translate_errors(self._path):
@@ -289,7 +296,7 @@ class Storage:
         # The commits that it lacks no longer matter once it has decided their height.
         is_obsolete = header.format_version == 1 and self._decided_height > record.decided_height
         if is_obsolete and not record.decided_height:  # formats 2 and 3 record no height
-            is_obsolete = not self._measure_wal()
+            is_obsolete = not measure_wal(self._path)
         count = max(minimum_commit_count, 0 if is_obsolete else record.commit_count)
         if header.commit_count < count:
             raise DatabaseDamagedError(f"there are {header.commit_count} commits; expected {count}")
@@ -299,8 +306,3 @@ class Storage:
         (mode,) = self._writer.execute("PRAGMA journal_mode = WAL").fetchone()
         if mode != b"wal":
             raise StorageUnavailableError(f"{self._path}: the file system does not support a WAL")
-
-    def _sync_recovered_commits(self) -> None:
-        """A killed process can leave a commit that is readable but was never fsynced."""
-        if not self._empty_wal():
-            raise StorageUnavailableError(f"{self._path}: another program has a transaction open")
