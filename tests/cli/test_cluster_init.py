@@ -36,7 +36,9 @@ def test_manifest_has_the_documented_format(tmp_path):
     assert (peers[0]["directory"], peers[0]["api_url"]) == ("peers/0000", "http://127.0.0.1:11000")
     assert len({peer["api_token"] for peer in peers}) == 3
     assert (tmp_path / "peers/0002/state").is_dir()
-    assert load_peer_directory(tmp_path / "peers/0002").genesis.settings == Settings()
+    assert load_peer_directory(tmp_path / "peers/0002").genesis.settings == Settings(
+        cluster_version=8
+    )
 
 
 def test_options_reach_every_peer(tmp_path):
@@ -61,6 +63,7 @@ def test_options_reach_every_peer(tmp_path):
         retained_round_count=5,
         task_digest="abc",
         holders_per_cell=8,
+        cluster_version=8,
     )
 
 

@@ -8,8 +8,9 @@ servers can be replaced one at a time. CONTRIBUTING.md says how to add a version
 from tallynet.errors import OperatorError
 
 FIRST_CLUSTER_VERSION = 7  # peers of an earlier wire version accept no other one
+VERSION_8 = 8  # docs/formats.md lists what it changes
 OLDEST_VERSION = 7
-NEWEST_VERSION = 7
+NEWEST_VERSION = VERSION_8
 
 
 class ReleaseTooOldError(OperatorError):

@@ -11,6 +11,7 @@ from msgspec import structs
 
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Settings
+from tallynet.protocol.versions import NEWEST_VERSION, OLDEST_VERSION
 from tallynet.simulation.link import MOBILE_LINKS, UNLIMITED_LINK, LinkClass
 from tallynet.simulation.machine import MachineClass
 from tallynet.simulation.server_lists import derive_simulated_key, sign_server_list
@@ -170,8 +171,13 @@ def convert_to_phone(member: Member) -> Member:
 
 
 def build_genesis(
-    settings: Settings, members: Iterable[Member], has_gateways: bool = False
+    settings: Settings,
+    members: Iterable[Member],
+    has_gateways: bool = False,
+    cluster_version: int = NEWEST_VERSION,
 ) -> Genesis:
+    """`cluster_version` replaces that of `settings`, as in `create_cluster`."""
+    settings = structs.replace(settings, cluster_version=cluster_version)
     public_key = Ed25519PrivateKey.from_private_bytes(OPERATOR_PRIVATE_KEY).public_key()
     entries, server_list = tuple(members), b""
     if has_gateways or any(member.is_intermittent for member in entries):
@@ -180,6 +186,15 @@ def build_genesis(
 
 
 def generate_scenario(seed: int) -> Scenario:
+    scenario = _generate_newest_scenario(seed)
+    is_upgrading = scenario.settings_order_count > 0  # `SettingsOperator` orders the upgrade
+    if Random(f"version {seed}").random() >= (0.5 if is_upgrading else 0.05):
+        return scenario
+    settings = structs.replace(scenario.genesis.settings, cluster_version=OLDEST_VERSION)
+    return replace(scenario, genesis=structs.replace(scenario.genesis, settings=settings))
+
+
+def _generate_newest_scenario(seed: int) -> Scenario:
     if seed >= FIRST_CHURN_SEED:
         return _generate_churn_scenario(seed)
     scenario, random = _generate_always_on_scenario(seed), Random(f"handover {seed}")

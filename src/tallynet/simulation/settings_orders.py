@@ -4,7 +4,6 @@ import hashlib
 from random import Random
 
 from tallynet.protocol.records.settings_history import SettingChanges, build_settings_order
-from tallynet.protocol.versions import NEWEST_VERSION
 from tallynet.simulation.node import Process
 from tallynet.simulation.simulation import Simulation
 
@@ -19,7 +18,6 @@ _VALUES: dict[str, list[float]] = {
     "target_timeout_seconds": [0.0, 5.0],
     "quorum_percent": [60, 60, 67, 75, 100],
     "cohort_minimum_percent": [0, 30, 60],
-    "cluster_version": [NEWEST_VERSION + 1],
 }
 
 
@@ -48,6 +46,8 @@ class SettingsOperator:
         self._simulation = simulation
         self._random = Random(f"orders {simulation.scenario.seed}")
         self._sequence = 0
+        self._next_version = simulation.scenario.genesis.settings.cluster_version + 1
+        self._values = _VALUES | {"cluster_version": [self._next_version]}
 
     def start_orders(self) -> None:
         if self._simulation.scenario.settings_order_count:
@@ -58,18 +58,19 @@ class SettingsOperator:
             self._simulation.scheduler.call_later(delay, self._submit_order)
 
     def _select_release(self, process: Process) -> None:
-        """The next version changes nothing, so the others keep running after an upgrade."""
-        if not process.phone and self._random.random() < _UPGRADED_FRACTION:
-            process.peer.versions.newest_version = NEWEST_VERSION + 1
+        """Only the report differs, so the others keep running after an upgrade."""
+        if not process.phone:
+            is_outdated = self._random.random() >= _UPGRADED_FRACTION
+            process.peer.versions.newest_version = self._next_version - is_outdated
 
     def _submit_order(self) -> None:
         simulation, random = self._simulation, self._random
         processes = [p for p in simulation.list_processes() if not p.phone and p.peer.is_ready]
         if not processes:
             return
-        names = random.sample(sorted(_VALUES), random.randint(1, 3))
+        names = random.sample(sorted(self._values), random.randint(1, 3))
         self._sequence += _SEQUENCE_STEP
-        changes: SettingChanges = {name: random.choice(_VALUES[name]) for name in names}
+        changes: SettingChanges = {name: random.choice(self._values[name]) for name in names}
         process = random.choice(processes)
         is_server = simulation.chain.epoch.is_server(process.index)
         if simulation.scenario.has_task_orders and is_server and random.random() < 0.7:

@@ -47,7 +47,8 @@ def read_run(path: Path) -> StoredRun:
         fields = document["scenario"]
         members = [build_member(*member) for member in fields.pop("members")]
         # Converting a setting from 20 to 20.0 would change the digest of the genesis.
-        genesis = build_genesis(Settings(**fields.pop("settings")), members)
+        settings = Settings(**fields.pop("settings"))
+        genesis = build_genesis(settings, members, cluster_version=settings.cluster_version)
         weights = {Fault[name]: weight for name, weight in fields.pop("fault_weights").items()}
         disk_model, types = DiskModel[fields.pop("disk_model")], get_type_hints(Scenario)
         values = {name: msgspec.convert(value, types[name]) for name, value in fields.items()}
