@@ -36,6 +36,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The erasure code](decisions/erasure-code.md)
 - [Phones expire by the reports of a quorum of the gateways](decisions/expiry.md)
 - [Failure detection and retransmission](decisions/failure-detection.md)
+- [Who loses when a gateway's budget is exhausted](decisions/fair-budgets.md)
 - [The round at the bare server's time](decisions/fast-round.md)
 - [Fleets with few servers](decisions/few-servers.md)
 - [Tests that failed at random](decisions/flaky-tests.md)
@@ -238,9 +239,13 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [disk-303: votes outlived their retention in `damaged-N/`](bugs/disk-303-votes-stay-in-damaged-files.md)
 - [disk-304: a backup could lack the sum that its database names](bugs/disk-304-backup-misses-a-replaced-sum.md)
 - [gateway-5: a gateway with a full disk served a stale state](bugs/gateway-5-full-disk-serves-stale-state.md)
+- [gateway-8: valid votes got 413 around a task switch](bugs/gateway-8-valid-vote-is-too-large.md)
 - [gateway-9: a phone's permission opened a tally to another reader](bugs/gateway-9-permission-of-a-phone-opens-a-tally.md)
 - [gateway-10: refused requests switched the task](bugs/gateway-10-refused-request-reports-readiness.md)
+- [gateway-11: headers of 48,000 bytes were accepted](bugs/gateway-11-oversized-headers-are-accepted.md)
+- [guards-1: one address without a key stopped a round](bugs/guards-1-stalled-bodies-block-votes.md)
 - [guards-2: one phone blocked all enrollment at a server](bugs/guards-2-unknown-enrollment-key-blocks-enrollment.md)
+- [guards-4: unread labels took 1.7 GB of a gateway](bugs/guards-4-unread-labels-fill-memory.md)
 - [guards-6: the keys of removed servers stopped all signing](bugs/guards-6-keys-of-removed-servers-stop-signing.md)
 - [hang-1: a round with its quorum stays open after the always-on peers restart](bugs/hang-1-restart-leaves-round-open.md)
 - [hang-2: a proposer that is one height behind stalls every peer](bugs/hang-2-lagging-proposer.md)
@@ -518,6 +523,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-420: a fold of the open round went on after the round's Final](bugs/ret-420-a-void-fold-goes-on.md)
 - [scale-1: a steady stream of phones kept a round with its quorum open](bugs/scale-1-stream-of-phones-keeps-a-cell-open.md)
 - [scale-20: returned servers stayed out of a long round](bugs/scale-20-returned-servers-stay-out.md)
+- [security-900: cached TLS 1.2 secrets outlived the erasure of votes](bugs/security-900-tls-sessions-outlive-votes.md)
+- [security-901: one address could take all handshakes of a peer's port](bugs/security-901-handshakes-have-no-limit-for-an-address.md)
 - [sim-50: two checks of the simulator refused correct runs](bugs/sim-50-two-false-violations.md)
 - [sim-400: a late request for a fold counted as a message without authorization](bugs/sim-400-late-fold-request-counted-as-refused.md)
 - [trust-1: one message from a modified phone forges a round](bugs/trust-1-one-phone-forges-a-round.md)

@@ -21,12 +21,14 @@ from tallynet.runtime.gateway import (
     connections,
     frontend,
     request_batch,
+    tls,
     worker_pool,
 )
 from tallynet.runtime.gateway.channel import PhoneRequest
 from tallynet.runtime.gateway.worker import Worker
 from tests.cluster.support import HANG_TIMEOUT_SECONDS
 from tests.gateway.processes import write_tls_files
+from tests.runtime.support import wait_until
 from tests.voter_protocol.support import mutate_bytes
 
 HOST, MAX_BODY_BYTES = "127.0.0.1", 1_000
@@ -42,6 +44,7 @@ class Endpoint:
         self.port, self.tls_context = port, ssl.create_default_context(cadata=tls_root)
         self.writers, self.is_overloaded = [], False
         self.state_version = self.request_count = 0
+        self.max_body_bytes, self.admission, self.frontends = MAX_BODY_BYTES, None, []
 
     def answer_request(self, route, query, body, send_answer):
         """With a `state_version`, the answer has it instead of the body."""
@@ -78,10 +81,11 @@ def echo_body(route, query, body, send_answer):
 @pytest.fixture
 def run_with_frontend(tmp_path, monkeypatch):
     write_tls_files(tmp_path, authority := GatewayAuthority(tmp_path))
-    tasks = []
+    tasks, frontends = [], []
 
     def start_worker(directory, *sockets):
         worker = Worker(directory, *(item.dup() for item in sockets))
+        frontends.append(worker._frontend)
         tasks.append(asyncio.create_task(worker.serve_peer()))
         return types.SimpleNamespace(pid=0, kill=lambda: None, wait=lambda: None)
 
@@ -92,7 +96,7 @@ def run_with_frontend(tmp_path, monkeypatch):
             tmp_path,
             lambda *request: endpoint.answer_request(*request),
             request_rate,
-            lambda: MAX_BODY_BYTES,
+            lambda: endpoint.max_body_bytes,
             lambda: endpoint.is_overloaded,
             lambda: endpoint.state_version,
         )
@@ -102,6 +106,7 @@ def run_with_frontend(tmp_path, monkeypatch):
             server.pool.start()
             server.pool._add_worker()
             endpoint = Endpoint(listener.getsockname()[1], authority.tls_root)
+            endpoint.admission, endpoint.frontends = server, frontends
             await asyncio.wait_for(run_test(endpoint), HANG_TIMEOUT_SECONDS)
             assert not any(task.done() for task in tasks)
             for writer in endpoint.writers:
@@ -133,6 +138,52 @@ def test_no_session_ticket_is_issued(run_with_frontend, version):
         endpoint.tls_context.maximum_version = version
         assert await endpoint.read_status(build_put(b"Content-Length: 0")) == 200
         assert not endpoint.writers[0].get_extra_info("ssl_object").session.has_ticket
+
+    run_with_frontend(run_test)
+
+
+def test_secrets_of_a_closed_tls_1_2_session_are_erased(run_with_frontend, monkeypatch):
+    """OpenSSL resumes a session for as long as it has the master secret."""
+    monkeypatch.setattr(tls, "SESSION_CACHE_SECONDS", 0.05, raising=False)
+
+    async def run_test(endpoint):
+        def send_request(session):
+            with (
+                socket.create_connection((HOST, endpoint.port)) as plain,
+                endpoint.tls_context.wrap_socket(plain, server_hostname=HOST, session=session) as s,
+            ):
+                s.sendall(GET)
+                while s.recv(4_096):
+                    pass
+                return s.session, s.session_reused
+
+        endpoint.tls_context.maximum_version = ssl.TLSVersion.TLSv1_2
+        session, _ = await asyncio.to_thread(send_request, None)
+        await asyncio.sleep(0.1)  # this timer is due after that of the cache
+        for _ in endpoint.frontends:
+            assert not (await asyncio.to_thread(send_request, session))[1]
+
+    run_with_frontend(run_test)
+
+
+def test_complete_headers_over_the_limit_are_refused(run_with_frontend):
+    async def run_test(endpoint):
+        endpoint.max_body_bytes = 20_000
+        for size, expected_status in [(30_000, 200), (33_000, 413), (48_000, 413)]:
+            request = build_put(b"Content-Length: 20000\r\nX: " + b"x" * size, bytes(20_000))
+            assert await endpoint.read_status(request) == expected_status
+
+    run_with_frontend(run_test)
+
+
+def test_larger_task_raises_the_limit_of_an_open_connection(run_with_frontend):
+    async def run_test(endpoint):
+        reader = await endpoint.open_connection()
+        endpoint.max_body_bytes = 2_000
+        endpoint.admission.update_body_limit()
+        await wait_until(lambda: all(item.max_body_bytes for item in endpoint.frontends))
+        endpoint.writers[0].write(build_put(b"Content-Length: 2000", bytes(2_000)))
+        assert (await reader.readline()).startswith(b"HTTP/1.1 200")
 
     run_with_frontend(run_test)
 
@@ -203,19 +254,61 @@ def test_pipelined_bodies_that_exceed_every_buffer_are_echoed(run_with_frontend,
     run_with_frontend(run_test)
 
 
-def test_buffered_uploads_are_bounded(run_with_frontend, monkeypatch):
-    monkeypatch.setattr(frontend, "MAX_BUFFERED_BYTES", 1_000)
+@pytest.mark.parametrize("source", [HOST, "127.0.0.2"])
+def test_stalled_uploads_yield_to_a_new_one(run_with_frontend, monkeypatch, source):
+    monkeypatch.setattr(frontend, "MAX_BUFFERED_BYTES", 600)
+    monkeypatch.setattr(worker_pool.WorkerPool, "_select_worker", lambda pool: pool._workers[0])
+    request = build_put(b"Content-Length: 500", bytes(500))
 
     async def run_test(endpoint):
-        complete = build_put(b"Content-Length: 600", b"x" * 600)
-        await endpoint.open_connection(complete[:-1])
-        while "503" not in (headers := await endpoint.read_headers(complete)).split()[1]:
-            pass
-        assert "Retry-After: " in headers
+        first_frontend = endpoint.frontends[0]
+        stalled = await endpoint.open_connection(request[:-1], source)
+        await wait_until(lambda: first_frontend.buffered_bytes == 499)
+
+        reader = await endpoint.open_connection(request[:-100])
+        answer = await stalled.readuntil(b"\r\n\r\n")
+        assert first_frontend.buffered_bytes == 400
+        endpoint.writers[-1].write(request[-100:])
+
+        assert (await reader.readline()).startswith(b"HTTP/1.1 200")
+        assert answer.startswith(b"HTTP/1.1 503")
+        assert b"Retry-After: " in answer
+
+    run_with_frontend(run_test)
+
+
+def test_unread_answers_are_bounded_and_yield_to_a_reader(run_with_frontend, monkeypatch):
+    body, limit = bytes(8 * 2**20), 32 * 2**20
+    monkeypatch.setattr(frontend, "MAX_ANSWER_BYTES", limit, raising=False)
+
+    async def run_test(endpoint):
+        endpoint.answer_request = lambda *request: request[-1](Answer(200, body))
+        idle = []
+        for _ in range(12):
+            idle.append(await endpoint.open_connection(GET, "127.0.0.2"))
+            assert (await idle[-1].readline()).startswith(b"HTTP/1.1 200")
+
+        assert (await read_until_closed(await endpoint.open_connection(GET))).endswith(body)
+        complete_count = sum([(await read_until_closed(item)).endswith(body) for item in idle])
+        assert 0 < complete_count <= len(endpoint.frontends) * limit // len(body)
+        await wait_until(lambda: not any(item.answer_bytes for item in endpoint.frontends))
+
+    run_with_frontend(run_test)
+
+
+def test_address_with_most_connections_yields_to_another(run_with_frontend, monkeypatch):
+    monkeypatch.setattr(admission, "MAX_CONNECTION_COUNT", 32)
+    monkeypatch.setattr(connections, "IDLE_TIMEOUT_SECONDS", 1_000)
+    monkeypatch.setattr(connections, "LIFETIME_SECONDS", 1_000)
+    monkeypatch.setattr(frontend, "PROTECTED_CONNECTION_COUNT", 4, raising=False)
+
+    async def run_test(endpoint):
+        readers = []
+        with pytest.raises(OSError):
+            for _ in range(2 * admission.MAX_CONNECTION_COUNT):
+                readers.append(await endpoint.open_connection(source="127.0.0.2"))
         assert await endpoint.read_status(GET) == 200
-        endpoint.writers[0].transport.abort()
-        while {await endpoint.read_status(complete) for _ in range(2)} != {200}:
-            pass
+        await wait_until(lambda: any(item.at_eof() or item.exception() for item in readers))
 
     run_with_frontend(run_test)
 
@@ -374,7 +467,7 @@ def test_full_queue_of_the_peer_is_refused_at_once(monkeypatch, tmp_path):
     monkeypatch.setattr(admission, "MAX_QUEUED_COUNT", 2)
     monkeypatch.setattr(worker_pool.WorkerPool, "pass_connection", lambda *_: True)
     answers = []
-    channel = types.SimpleNamespace(send_message=lambda message: answers.append(message.answer))
+    channel = types.SimpleNamespace(send_message=lambda message, _: answers.append(message.answer))
 
     async def run_test():
         server = admission.Admission(
@@ -394,6 +487,28 @@ def test_full_queue_of_the_peer_is_refused_at_once(monkeypatch, tmp_path):
             answers.clear()
 
     asyncio.run(run_test())
+
+
+def test_full_queue_refuses_a_request_of_the_address_with_the_most(monkeypatch, tmp_path):
+    monkeypatch.setattr(admission, "MAX_QUEUED_COUNT", 3)
+    statuses = {}
+    channel = types.SimpleNamespace(
+        send_message=lambda item, *_: statuses.update({item.request_id: item.answer.status_code})
+    )
+
+    async def run_test():
+        server = admission.Admission(
+            tmp_path, echo_body, 100, lambda: MAX_BODY_BYTES, lambda: False, lambda: 0
+        )
+        server._groups = {0: "192.0.2.1", 1: "192.0.2.2"}
+        for request_id, connection_id in enumerate([0, 0, 0, 1]):
+            server.handle_request(
+                channel, PhoneRequest(request_id, connection_id, 0.0, "", {}, b"")
+            )
+        await asyncio.sleep(0)
+
+    asyncio.run(run_test())
+    assert statuses == {0: 200, 1: 200, 2: 503, 3: 200}
 
 
 def test_busy_worker_passes_votes_in_batches_and_delays_no_other_route(monkeypatch):

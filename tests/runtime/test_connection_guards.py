@@ -237,6 +237,40 @@ async def test_incomplete_handshakes_are_bounded(limits):
     await send_until_closed(receiver.members[0], b"TA")
 
 
+async def open_stream(member, source):
+    return await asyncio.open_connection(member.host, member.port, local_addr=(source, 0))
+
+
+@run_async
+async def test_address_with_most_handshakes_loses_its_oldest():
+    receiver = await start_endpoint(create_network(1), 0, inbound_handshake_count=3)
+    sources = ["127.0.0.1", *["127.0.0.2"] * 3]
+    streams = [await open_stream(receiver.members[0], source) for source in sources]
+
+    def list_closed_indices():
+        return [i for i, (reader, _) in enumerate(streams) if reader.at_eof() or reader.exception()]
+
+    await wait_until(list_closed_indices)
+    assert list_closed_indices() == [1]
+    for _, writer in streams:
+        writer.close()
+
+
+@run_async
+async def test_address_with_many_failed_handshakes_is_refused_and_no_other(caplog):
+    network = create_network(2)
+    limits = {"failed_handshakes_per_second": 1e-6, "failed_handshake_burst": 3}
+    receiver = await start_endpoint(network, 0, **limits)
+    for _ in range(6):
+        reader, writer = await open_stream(receiver.members[0], "127.0.0.2")
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            writer.write(bytes(100))
+            await reader.read()
+
+    assert len(list_log_reasons(caplog, "connection_rejected")) == 3
+    await exchange_frame(await start_endpoint(network, 1), receiver)
+
+
 @pytest.mark.parametrize(
     ("data", "expected_reason"),
     [

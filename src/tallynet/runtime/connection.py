@@ -107,6 +107,7 @@ class Connection(asyncio.Protocol):
         self.remote_link_id = b""
         self.remote_public_key = b""
         self.local_address = ""  # set on an outbound connection
+        self.remote_address = ""  # set on an inbound connection, unless it has been reset
         self.is_connected = False
         self.is_refused = False  # by the remote host, on which no process listens
         self.has_received_eof = False
@@ -213,6 +214,7 @@ class Connection(asyncio.Protocol):
         set_user_timeout(transport, self._owner.limits.unacknowledged_timeout_seconds)
         self._start_timeout(self._owner.limits.handshake_timeout_seconds, "handshake")
         if self._request is None:
+            self.remote_address = (transport.get_extra_info("peername") or [""])[0]
             self._owner.handle_accept(self)
             return
         try:

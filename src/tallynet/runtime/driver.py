@@ -470,6 +470,8 @@ class Driver(PeerDriver):
             else:
                 log_info("quorum_reachable")
         self._log_conflict()
+        if self.admission is not None:
+            self.admission.update_body_limit()
         if self.peer.gateway is not None and self.peer.is_ready:
             reason = self.peer.gateway.signer.explain_refusal()
             if reason not in ("", self._logged_signing_refusal):

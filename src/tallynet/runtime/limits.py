@@ -47,8 +47,13 @@ class TransportLimits:
     # rebalance, every holder needs about 100, and handshakes that queue for a core time out.
     warm_up_dial_count: int = 8
     minimum_idle_seconds: float = 2.0
-    # Above this number of unauthenticated inbound connections, the oldest one is closed.
+    # Above this number of unauthenticated inbound connections, the address that has the most loses
+    # its oldest one.
     inbound_handshake_count: int = 1_024
+    # An address whose inbound handshakes fail more often is refused before any cryptography.
+    # Successful ones are not limited, since a whole fleet can be behind one address.
+    failed_handshakes_per_second: float = 100.0
+    failed_handshake_burst: int = 2_000
 
 
 def count_evictable_links(limit: int, link_count: int, dialable_count: int) -> int:

@@ -23,9 +23,11 @@ from functools import partial
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member
 from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES
+from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.runtime.connection import Connection, TrafficCounters
 from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
 from tallynet.runtime.event_loop import start_server
+from tallynet.runtime.fair_share import get_address_group, select_oldest_entry
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES
 from tallynet.runtime.gateway.shared_port import SharedPort
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion
@@ -117,7 +119,10 @@ class Transport:
         self._unsent_bytes_bound = 0  # the sum over all links is at most this
         self._incomplete_frame_bytes_bound = 0  # likewise
         self._next_dial_time = -math.inf
-        self._inbound_handshakes: dict[Connection, None] = {}  # oldest first
+        self._inbound_handshakes: dict[Connection, str] = {}  # the address group; oldest first
+        self._failure_limiter = RateLimiter(
+            "failed handshakes", limits.failed_handshakes_per_second, limits.failed_handshake_burst
+        )
         self._warm_up_queue: dict[int, None] = {}  # peers for `connect_peer`, oldest first
         self._warm_up_links: list[_Link] = []  # those that it is dialling
         self._dialer = Dialer([], is_source_required=True)
@@ -236,12 +241,13 @@ class Transport:
                 self._delete_link(link)
 
     def handle_accept(self, connection: Connection) -> None:
-        if self._is_suspended:
+        group = get_address_group(connection.remote_address)
+        if self._is_suspended or self._failure_limiter.get_delay(group, time.monotonic()) > 0:
             connection.abort()
             return
-        self._inbound_handshakes[connection] = None
+        self._inbound_handshakes[connection] = group
         if len(self._inbound_handshakes) > self.limits.inbound_handshake_count:
-            oldest = next(iter(self._inbound_handshakes))
+            oldest = select_oldest_entry(self._inbound_handshakes)
             oldest.abort()
             self.handle_end(oldest, "too many inbound handshakes")
 
@@ -311,7 +317,8 @@ class Transport:
         self._close_link(self._links[connection.peer])
 
     def handle_end(self, connection: Connection, failure: str | None) -> None:
-        self._inbound_handshakes.pop(connection, None)
+        if (group := self._inbound_handshakes.pop(connection, None)) is not None:
+            self._failure_limiter.charge_token(group, time.monotonic())
         if (link := self._links.get(connection.peer)) is None:
             return
         if connection in link.established and failure is not None:

@@ -9,7 +9,6 @@ wait in the kernel.
 """
 
 import asyncio
-import ipaddress
 import itertools
 import socket
 import time
@@ -18,20 +17,32 @@ from collections.abc import Callable, Mapping
 from functools import cached_property, partial
 from http import HTTPStatus
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from tallynet.protocol.environment.timing import DEFAULT_TIMING
 from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.protocol.roles.gateway.routes import ROUTES
-from tallynet.runtime.gateway.channel import Channel, ConnectionOrder, PhoneAnswer, PhoneRequest
+from tallynet.runtime.fair_share import find_largest_client, get_address_group
+from tallynet.runtime.gateway.channel import (
+    BodyLimit,
+    Channel,
+    ConnectionOrder,
+    EvictionOrder,
+    PhoneAnswer,
+    PhoneRequest,
+)
 from tallynet.runtime.gateway.worker_pool import WorkerPool
-from tallynet.runtime.hosts import parse_address
 
 if TYPE_CHECKING:
     from prometheus_client import Histogram
 
 MAX_CONNECTION_COUNT = 4_096
+# The last connections are for addresses that have few, while the workers evict others.
+RESERVED_FRACTION, SMALL_ADDRESS_FRACTION = 1 / 32, 1 / 256
+EVICTION_INTERVAL_SECONDS = 0.25  # workers report closures after 0.2 s
+# Of answers that one worker has not read. Beyond it, only small ones are passed on.
+MAX_UNSENT_BYTES, SMALL_ANSWER_BYTES = 128 * 2**20, 2**14
 MAX_QUEUED_COUNT = 256  # of the requests that wait for the peer
 ADDRESS_BURST_SECONDS = 10
 ACCEPT_RETRY_SECONDS = 0.05
@@ -43,14 +54,10 @@ ITEMS_PER_ITERATION = 16
 SubmitRequest = Callable[[str, Mapping[str, str], bytes, Callable[[Answer], None]], None]
 
 
-def get_address_group(host: str) -> str:
-    """Return what one client controls: an IPv4 address, or an IPv6 network of 64 bits."""
-    if ":" not in host:  # the kernel's form of an IPv4 address is canonical
-        return host
-    address = parse_address(host)
-    if isinstance(address, ipaddress.IPv6Address):
-        return str(ipaddress.IPv6Network((address.packed, 64), strict=False))
-    return str(address)
+class _QueuedRequest(NamedTuple):
+    group: str
+    request: PhoneRequest
+    send_answer: Callable[[Answer], None]
 
 
 class Admission:
@@ -81,7 +88,9 @@ class Admission:
         self._connection_ids = itertools.count()
         self._groups: dict[int, str] = {}  # by connection id
         self._prepaid_ids: set[int] = set()  # of those whose first request has its token
-        self._queue: deque[tuple[PhoneRequest, Callable[[Answer], None]]] = deque()
+        self._queue: deque[_QueuedRequest] = deque()
+        self._max_body_bytes = 0  # as the workers know it
+        self._eviction_times = [0.0, 0.0]  # the earliest next ones, by `is_small`
         self._listeners: set[socket.socket] = set()
 
     @cached_property
@@ -110,8 +119,6 @@ class Admission:
     def accept_connection(self, connection: socket.socket) -> bool:
         """Return False if it is closed because this server has no capacity for any connection."""
         with connection:
-            if len(self._groups) >= MAX_CONNECTION_COUNT:
-                return False
             try:
                 group = get_address_group(connection.getpeername()[0])
                 if self._address_counts[group] >= self._max_address_count:
@@ -119,6 +126,8 @@ class Admission:
                 self._connection_limiter.take_token(group, time.monotonic())
             except (OSError, RefusalError):  # the first if it has been reset
                 return True
+            if not self._reserve_connection(group):
+                return len(self._groups) < MAX_CONNECTION_COUNT
             is_refused = self._is_refusing()
             delay = self._reserve_retry_delay() if is_refused else 0
             version = 0 if is_refused else self._permit_cached_answer(group)
@@ -128,6 +137,7 @@ class Admission:
                 delay,
                 version,
                 time.monotonic(),
+                hash(group),
             )
             if is_passed := self.pool.pass_connection(connection, order):
                 self._groups[order.connection_id] = group
@@ -135,6 +145,12 @@ class Admission:
                 if version:
                     self._prepaid_ids.add(order.connection_id)
             return is_passed
+
+    def update_body_limit(self) -> None:
+        """Call it after each decision, which can announce a larger task."""
+        if self._groups and (limit := self._get_max_body_bytes()) != self._max_body_bytes:
+            self._max_body_bytes = limit
+            self.pool.broadcast_message(BodyLimit(limit))
 
     def handle_closure(self, connection_id: int) -> None:
         self._prepaid_ids.discard(connection_id)
@@ -149,17 +165,35 @@ class Admission:
                 raise RefusalError("timeout", "the connection has been closed")
             if not (request.is_first and request.connection_id in self._prepaid_ids):
                 self._request_limiter.take_token(group, time.monotonic())
-            if len(self._queue) >= MAX_QUEUED_COUNT:
-                raise RefusalError("overloaded", f"{MAX_QUEUED_COUNT} requests are queued")
         except RefusalError as error:
             send_answer(error.answer)
             return
         if not self._queue:
             self._loop.call_soon(self._submit_requests)
-        self._queue.append((request, send_answer))
+        self._queue.append(_QueuedRequest(group, request, send_answer))
+        if len(self._queue) > MAX_QUEUED_COUNT:
+            self._refuse_queued_request()
 
     def record_duration(self, route: str, status_code: int, seconds: float) -> None:
         self.durations.labels(route if route in ROUTES else "other", status_code).observe(seconds)
+
+    def _reserve_connection(self, group: str) -> bool:
+        free_count = MAX_CONNECTION_COUNT - len(self._groups)
+        if free_count > RESERVED_FRACTION * MAX_CONNECTION_COUNT:
+            return True
+        is_small = self._address_counts[group] < SMALL_ADDRESS_FRACTION * MAX_CONNECTION_COUNT
+        if (now := time.monotonic()) >= self._eviction_times[is_small]:
+            self._eviction_times[is_small] = now + EVICTION_INTERVAL_SECONDS
+            self.pool.broadcast_message(EvictionOrder(hash(group)))
+        return is_small and free_count > 0
+
+    def _refuse_queued_request(self) -> None:
+        """Refuse the newest one of the address that has the most."""
+        groups = [item.group for item in reversed(self._queue)]
+        index = -1 - groups.index(find_largest_client(groups))
+        send_answer = self._queue[index].send_answer
+        del self._queue[index]
+        send_answer(RefusalError("overloaded", f"{MAX_QUEUED_COUNT} requests are queued").answer)
 
     def _is_refusing(self) -> bool:
         return 2 * len(self._queue) > MAX_QUEUED_COUNT or self._is_overloaded()
@@ -182,17 +216,20 @@ class Admission:
 
     def _submit_requests(self) -> None:
         for _ in range(min(len(self._queue), ITEMS_PER_ITERATION)):
-            request, send_answer = self._queue.popleft()
-            self._submit_request(request.route, request.query, request.body, send_answer)
+            group, request, send_answer = self._queue.popleft()
+            parameters = {**request.query, "address": group}
+            self._submit_request(request.route, parameters, request.body, send_answer)
         if self._queue:
             self._loop.call_soon(self._submit_requests)
 
     def _send_answer(self, channel: Channel, request: PhoneRequest, answer: Answer) -> None:
+        if len(answer.body) > SMALL_ANSWER_BYTES and channel.unsent_bytes > MAX_UNSENT_BYTES:
+            answer = RefusalError("overloaded", "too many answers are being sent").answer
         if answer.status_code == HTTPStatus.SERVICE_UNAVAILABLE and self._is_refusing():
             # Its connection was admitted before the overload, and returns with the refused ones.
             delay = max(answer.retry_after_seconds or 0, self._reserve_retry_delay())
             answer = answer._replace(retry_after_seconds=delay)
-        channel.send_message(PhoneAnswer(request.request_id, answer))
+        channel.send_message(PhoneAnswer(request.request_id, answer), len(answer.body))
         seconds = time.monotonic() - request.start_time
         self.record_duration(request.route, answer.status_code, seconds)
 

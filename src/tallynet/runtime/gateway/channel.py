@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 from tallynet.protocol.roles.gateway.answers import Answer
 
 # It accompanies the descriptor of each connection: a `ConnectionOrder`.
-CONNECTION_HEADER = struct.Struct("=QQQQd")
+CONNECTION_HEADER = struct.Struct("=QQQQdq")
 READ_BYTES = 2**19
 _FRAME_HEADER = struct.Struct("=Q")  # the size of a pickled list of messages
 
@@ -27,6 +27,19 @@ class ConnectionOrder(NamedTuple):
     # request has already taken its address's token.
     state_version: int
     accept_time: float  # `time.monotonic`, which all processes of a machine share
+    client_id: int  # the hash of its address group
+
+
+class BodyLimit(NamedTuple):
+    """It raises `max_body_bytes` of the connections that are open."""
+
+    max_body_bytes: int
+
+
+class EvictionOrder(NamedTuple):
+    """The gateway has too many connections, and `client_id` has opened another one."""
+
+    client_id: int
 
 
 class PhoneRequest(NamedTuple):
@@ -80,6 +93,7 @@ class Channel:
         self._socket, self._on_message, self._on_close = connection, on_message, on_close
         self._loop = asyncio.get_running_loop()
         self._messages: list[object] = []
+        self._message_bytes = 0
         self._input, self._output = bytearray(), bytearray()
         self._buffer = memoryview(bytearray(READ_BYTES))
         self._is_blocked = self._is_closed = False
@@ -89,12 +103,14 @@ class Channel:
 
     @property
     def unsent_bytes(self) -> int:
-        return len(self._output)
+        return len(self._output) + self._message_bytes
 
-    def send_message(self, message: object) -> None:
+    def send_message(self, message: object, byte_count: int = 0) -> None:
+        """`byte_count` is what it adds to `unsent_bytes` until it is encoded."""
         if not self._messages:
             self._loop.call_soon(self._send_frame)
         self._messages.append(message)
+        self._message_bytes += byte_count
 
     def close(self) -> None:
         if not self._is_closed:
@@ -105,6 +121,7 @@ class Channel:
 
     def _send_frame(self) -> None:
         frame, self._messages = pickle.dumps(self._messages, pickle.HIGHEST_PROTOCOL), []
+        self._message_bytes = 0
         if not self._is_closed:
             self._output += _FRAME_HEADER.pack(len(frame))
             self._output += frame

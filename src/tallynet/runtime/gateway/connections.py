@@ -12,12 +12,17 @@ import ssl
 import time
 from collections.abc import Callable
 
+from tallynet.runtime.gateway.tls import TlsAcceptor
+
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
 IDLE_TIMEOUT_SECONDS = 15.0  # until the headers of the next request are complete
 # Half of it is left for the last request. A client that reads no answer is dropped at its end.
 LIFETIME_SECONDS = 120.0
 RECORD_BYTES = 2**14  # the most plaintext of a TLS record
 BUFFER_BYTES = 2**16  # for the ciphertext of each direction
+MIN_PROGRESS_BYTES_PER_SECOND = 1_000  # a slower transfer accumulates idle time
+# By default, the kernel takes megabytes for a client that reads nothing, outside of any budget.
+MAX_KERNEL_UNSENT_BYTES = 2**17
 
 
 class TlsConnection:
@@ -26,22 +31,22 @@ class TlsConnection:
     def __init__(
         self,
         connection: socket.socket,
-        context: ssl.SSLContext,
+        acceptor: TlsAcceptor,
         on_ready: Callable[[], None],
         on_close: Callable[[], None],
     ) -> None:
-        """`on_ready` is called when `read_data` may have input, or `is_writable` has become true.
+        """`on_ready` is called when `read_data` may have input, or `is_blocked` has become false.
 
         `on_close` is called once. Neither is called before this constructor has returned.
         """
         self._socket, self._on_ready, self._on_close = connection, on_ready, on_close
         self._loop, self._descriptor = asyncio.get_running_loop(), connection.fileno()
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self._tls = acceptor.wrap_buffers(self._incoming, self._outgoing)
         self._plaintext = self._ciphertext = memoryview(b"")  # both are unsent
         self._has_handshake = self._is_paused = self._is_blocked = False
         self._is_closing = self._is_shut_down = self._is_closed = False
-        self.start_time = time.monotonic()
+        self.start_time = self.progress_time = time.monotonic()
         self._timeout: tuple[float, Callable[[], None]] | None = None  # its time and callback
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
@@ -49,6 +54,9 @@ class TlsConnection:
         connection.setblocking(False)
         with contextlib.suppress(OSError):  # it has been reset, which the first read reports
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES
+            )
         self._loop.add_reader(self._descriptor, self._receive_ciphertext)
 
     @property
@@ -60,6 +68,11 @@ class TlsConnection:
     def is_reusable(self) -> bool:
         """Whether it has the time for another request."""
         return time.monotonic() < self.start_time + LIFETIME_SECONDS / 2
+
+    @property
+    def is_blocked(self) -> bool:
+        """Whether it keeps output that the kernel has not taken."""
+        return self._is_blocked and not self._is_closed
 
     def read_data(self) -> bytes:
         """Return the next record, or b"" if none is complete. It needs `is_writable`."""
@@ -88,6 +101,7 @@ class TlsConnection:
         Closing a socket that has unread input would reset it, and could destroy that data.
         """
         self._plaintext, self._is_closing = memoryview(data), is_last
+        self.progress_time = time.monotonic()
         if is_last and self._is_paused:
             self._resume_reading()
         self._send_output()
@@ -115,6 +129,7 @@ class TlsConnection:
             self._loop.remove_writer(self._descriptor)
         self._loop.remove_reader(self._descriptor)
         self._socket.close()
+        self._plaintext = self._ciphertext = memoryview(b"")  # a pending answer keeps this object
         on_close()
 
     def _receive_ciphertext(self) -> None:
@@ -127,11 +142,16 @@ class TlsConnection:
         if not data:
             self.abort_connection()
         elif not self._is_closing:
+            self._record_progress(len(data))
             self._incoming.write(data)
             if self._incoming.pending >= BUFFER_BYTES:
                 self._is_paused = True
                 self._loop.remove_reader(self._descriptor)
             self._on_ready()
+
+    def _record_progress(self, byte_count: int) -> None:
+        earned_seconds = byte_count / MIN_PROGRESS_BYTES_PER_SECOND
+        self.progress_time = min(time.monotonic(), self.progress_time + earned_seconds)
 
     def _resume_reading(self) -> None:
         self._is_paused = False
@@ -140,7 +160,8 @@ class TlsConnection:
     def _send_output(self) -> None:
         try:
             while self._ciphertext or self._encrypt_output():
-                self._ciphertext = self._ciphertext[self._socket.send(self._ciphertext) :]
+                self._record_progress(byte_count := self._socket.send(self._ciphertext))
+                self._ciphertext = self._ciphertext[byte_count:]
         except BlockingIOError:
             if not self._is_blocked:
                 self._is_blocked = True
@@ -156,7 +177,7 @@ class TlsConnection:
 
     def _resume_writing(self) -> None:
         self._send_output()
-        if self.is_writable:
+        if not (self._is_blocked or self._is_closed):
             self._on_ready()
 
     def _encrypt_output(self) -> bool:

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import email.utils
 import itertools
+import math
 import socket
-import ssl
 import time
 import urllib.parse
 from collections import deque
@@ -18,13 +18,18 @@ from typing import Protocol
 import httptools
 
 from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
+from tallynet.runtime.fair_share import Usage, select_evictions
 from tallynet.runtime.gateway.answer_cache import AnswerCache
 from tallynet.runtime.gateway.channel import ConnectionOrder, PhoneRequest
 from tallynet.runtime.gateway.connections import TlsConnection
+from tallynet.runtime.gateway.tls import TlsAcceptor
 
 BODY_TIMEOUT_SECONDS = 30.0
 MAX_BUFFERED_BYTES = 128 * 2**20  # of all bodies that one worker is receiving
-MAX_HEAD_BYTES = 2**15  # also of a chunk's header and of trailers; it is checked after each record
+MAX_ANSWER_BYTES = 128 * 2**20  # of all answers that one worker is sending
+EVICTED_FRACTION = 1 / 8  # of an exhausted budget, so that a scan of all connections is rare
+PROTECTED_CONNECTION_COUNT = 64  # of one address, as long as they make progress
+MAX_HEAD_BYTES = 2**15  # also of a chunk's header and of trailers
 
 
 class FrontendListener(Protocol):
@@ -40,18 +45,42 @@ class FrontendListener(Protocol):
 class Frontend:
     """Create it in the event loop in which it runs."""
 
-    def __init__(self, listener: FrontendListener, tls_context: ssl.SSLContext) -> None:
-        self.listener, self.tls_context = listener, tls_context
-        self.buffered_bytes = 0
+    def __init__(self, listener: FrontendListener, acceptor: TlsAcceptor) -> None:
+        self.listener, self.acceptor = listener, acceptor
+        self.buffered_bytes = self.answer_bytes = 0
+        self.max_body_bytes = 0  # see `BodyLimit`
         self.request_ids = itertools.count()
         self.cache = AnswerCache()
-        self.connections: set[TlsConnection] = set()
+        self.connections: dict[_HttpConnection, None] = {}
 
     def accept_connection(self, connection: socket.socket, order: ConnectionOrder) -> None:
         _HttpConnection(self, connection, order)
 
     def close_connections(self) -> None:
         for connection in list(self.connections):
+            connection.abort_connection()
+
+    def evict_uploads(self) -> None:
+        if self.buffered_bytes > MAX_BUFFERED_BYTES:
+            excess = self.buffered_bytes - int((1 - EVICTED_FRACTION) * MAX_BUFFERED_BYTES)
+            usages = (item.describe_usage(item.body_bytes) for item in self.connections)
+            for connection in select_evictions(usages, excess):
+                connection.refuse_upload()
+
+    def evict_answers(self) -> None:
+        if self.answer_bytes > MAX_ANSWER_BYTES:
+            excess = self.answer_bytes - int((1 - EVICTED_FRACTION) * MAX_ANSWER_BYTES)
+            usages = (item.describe_usage(item.answer_bytes) for item in self.connections)
+            for connection in select_evictions(usages, excess):
+                connection.abort_connection()
+
+    def evict_connections(self, client_id: int) -> None:
+        """A connection that makes progress yields only to a client that has far fewer."""
+        usages = [item.describe_usage(1) for item in self.connections]
+        own_count = sum(usage.client == client_id for usage in usages)
+        protected_count = max(PROTECTED_CONNECTION_COUNT, 2 * own_count)
+        excess = math.ceil(EVICTED_FRACTION * len(usages))
+        for connection in select_evictions(usages, excess, protected_count):
             connection.abort_connection()
 
 
@@ -62,6 +91,7 @@ class _Request:
     query: bytes = b""
     start_time: float = 0.0
     is_last: bool = True  # of its connection
+    header_bytes: int = 0  # of the target, the headers and the trailers
     content_length: int = 0
     expects_continue: bool = False
     body: bytearray = field(default_factory=bytearray)
@@ -80,18 +110,39 @@ class _HttpConnection:
         self._head_bytes = 0  # since the parser has last passed on a head or a part of a body
         self._is_waiting = False  # for the peer
         self._request_count = 0  # of those that have started
+        self.answer_bytes = 0  # its part of `Frontend.answer_bytes`
         self._tls = TlsConnection(
-            connection, frontend.tls_context, self._serve_requests, self._handle_closure
+            connection, frontend.acceptor, self._serve_requests, self._handle_closure
         )
-        frontend.connections.add(self._tls)
+        frontend.connections[self] = None
+
+    @property
+    def body_bytes(self) -> int:
+        """Of the request that is being received."""
+        request = self._requests[-1] if self._requests else None
+        return len(request.body) if request and not request.is_complete else 0
+
+    def describe_usage(self, size: int) -> Usage["_HttpConnection"]:
+        idle_seconds = 0.0 if self._is_waiting else time.monotonic() - self._tls.progress_time
+        return Usage(self, self._order.client_id, size, idle_seconds)
+
+    def abort_connection(self) -> None:
+        self._tls.abort_connection()
+
+    def refuse_upload(self) -> None:
+        self._refuse_request(RefusalError("overloaded", "too many uploads are in progress"))
+        self._take_body(self._requests[-1])
+        asyncio.get_running_loop().call_soon(self._serve_requests)
 
     def on_message_begin(self) -> None:
         self._requests.append(_Request())
 
     def on_url(self, part: bytes) -> None:
         self._requests[-1].target += part
+        self._count_header_bytes(len(part))
 
     def on_header(self, name: bytes, value: bytes) -> None:
+        self._count_header_bytes(len(name) + len(value) + len(b": \r\n"))
         if (name := name.lower()) == b"content-length":
             with contextlib.suppress(ValueError):  # `on_body` checks the size too
                 self._requests[-1].content_length = int(value)
@@ -125,11 +176,18 @@ class _HttpConnection:
     def on_message_complete(self) -> None:
         self._head_bytes, self._requests[-1].is_complete = 0, True
 
+    def _count_header_bytes(self, byte_count: int) -> None:
+        self._requests[-1].header_bytes += byte_count
+        self._check_head_size(self._requests[-1].header_bytes)
+
+    def _check_head_size(self, size: int) -> None:
+        if size > MAX_HEAD_BYTES:
+            message = f"the headers exceed {MAX_HEAD_BYTES} bytes"
+            self._refuse_request(RefusalError("too_large", message))
+
     def _check_size(self, size: int) -> None:
-        if size > (max_size := self._order.max_body_bytes):
+        if size > (max_size := max(self._order.max_body_bytes, self._frontend.max_body_bytes)):
             self._refuse_request(RefusalError("too_large", f"the body exceeds {max_size} bytes"))
-        elif size and self._frontend.buffered_bytes > MAX_BUFFERED_BYTES:
-            self._refuse_request(RefusalError("overloaded", "too many uploads are in progress"))
 
     def _refuse_request(self, error: RefusalError) -> None:
         """Refuse the request that is being received, and every later one of this connection."""
@@ -140,6 +198,8 @@ class _HttpConnection:
         request.start_time = request.start_time or time.monotonic()
 
     def _serve_requests(self) -> None:
+        if not self._tls.is_blocked:
+            self._set_answer_bytes(0)
         try:
             while self._tls.is_writable and not self._is_waiting and self._run_next_step():
                 pass
@@ -174,9 +234,9 @@ class _HttpConnection:
             raise
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             self._refuse_request(RefusalError("invalid_request", f"the HTTP is invalid: {error}"))
-        if self._head_bytes > MAX_HEAD_BYTES:
-            message = f"the headers exceed {MAX_HEAD_BYTES} bytes"
-            self._refuse_request(RefusalError("too_large", message))
+        self._check_head_size(self._head_bytes)  # the parser buffers an incomplete header
+        if self.body_bytes:
+            self._frontend.evict_uploads()
 
     def _handle_body_timeout(self) -> None:
         message = f"the body is incomplete after {BODY_TIMEOUT_SECONDS:g} s"
@@ -242,12 +302,20 @@ class _HttpConnection:
         head += b"Content-Length: %d\r\n\r\n" % len(answer.body)
         body = b"" if request.route.startswith("HEAD ") else answer.body
         self._tls.write_data(head + body, is_last)
+        # One answer, such as a whole tally, may be larger than the budget.
+        self._set_answer_bytes(min(len(body), MAX_ANSWER_BYTES // 4) * self._tls.is_blocked)
+        self._frontend.evict_answers()
+
+    def _set_answer_bytes(self, byte_count: int) -> None:
+        self._frontend.answer_bytes += byte_count - self.answer_bytes
+        self.answer_bytes = byte_count
 
     def _handle_closure(self) -> None:
         del self._parser  # it refers to this connection
         while self._requests:
             self._take_body(self._requests.pop())
-        self._frontend.connections.remove(self._tls)
+        self._set_answer_bytes(0)
+        del self._frontend.connections[self]
         self._frontend.listener.report_closure(self._order.connection_id)
 
 

@@ -10,6 +10,7 @@ import socket
 from collections.abc import Callable
 from typing import cast
 
+from tallynet.runtime.fair_share import get_address_group, select_oldest_entry
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.tasks import start_background_task
 
@@ -21,7 +22,8 @@ class SharedPort:
         self.accept_phone: Callable[[socket.socket], object] = socket.socket.close
         self._limits = limits
         self._loop = asyncio.get_running_loop()
-        self._waiting: dict[socket.socket, asyncio.TimerHandle] = {}  # oldest first
+        self._waiting: dict[socket.socket, asyncio.TimerHandle] = {}
+        self._groups: dict[socket.socket, str] = {}  # of those that wait, oldest first
         self._tasks: set[asyncio.Task[None]] = set()
 
     def create_protocol(self, create_peer: Callable[[], asyncio.Protocol]) -> asyncio.Protocol:
@@ -34,13 +36,18 @@ class SharedPort:
     def _await_first_byte(
         self, connection: socket.socket, create_peer: Callable[[], asyncio.Protocol]
     ) -> None:
+        try:
+            self._groups[connection] = get_address_group(connection.getpeername()[0])
+        except OSError:  # it has been reset
+            connection.close()
+            return
         timeout = self._limits.handshake_timeout_seconds
         self._waiting[connection] = self._loop.call_later(
             timeout, self._close_connection, connection
         )
         self._loop.add_reader(connection.fileno(), self._route_connection, connection, create_peer)
         if len(self._waiting) > self._limits.inbound_handshake_count:
-            self._close_connection(next(iter(self._waiting)))
+            self._close_connection(select_oldest_entry(self._groups))
 
     def _route_connection(
         self, connection: socket.socket, create_peer: Callable[[], asyncio.Protocol]
@@ -63,6 +70,7 @@ class SharedPort:
 
     def _stop_waiting(self, connection: socket.socket) -> None:
         self._waiting.pop(connection).cancel()
+        del self._groups[connection]
         self._loop.remove_reader(connection.fileno())
 
     def _close_connection(self, connection: socket.socket) -> None:

@@ -13,8 +13,10 @@ from typing import Any
 from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
 from tallynet.runtime.gateway.channel import (
     CONNECTION_HEADER,
+    BodyLimit,
     Channel,
     ConnectionOrder,
+    EvictionOrder,
     JobRequest,
     JobResult,
     PhoneAnswer,
@@ -23,7 +25,7 @@ from tallynet.runtime.gateway.channel import (
 )
 from tallynet.runtime.gateway.frontend import Frontend
 from tallynet.runtime.gateway.request_batch import RequestBatch
-from tallynet.runtime.gateway.tls import load_tls_context
+from tallynet.runtime.gateway.tls import TlsAcceptor
 
 REPORT_DELAY_SECONDS = 0.2
 MAX_UNSENT_BYTES = 32 * 2**20  # of the requests that a stalled peer has not read
@@ -38,7 +40,7 @@ class Worker:
     ) -> None:
         """The peer passes each accepted connection through `descriptors`."""
         self._loop = asyncio.get_running_loop()
-        self._frontend = Frontend(self, load_tls_context(peer_directory))
+        self._frontend = Frontend(self, TlsAcceptor(peer_directory))
         self._is_peer_closed = asyncio.Event()
         self._channel = Channel(channel_socket, self._handle_message, self._is_peer_closed.set)
         self._batch = RequestBatch(self._channel.send_message)
@@ -96,9 +98,15 @@ class Worker:
         else:
             self.report_closure(order.connection_id)
 
-    def _handle_message(self, message: PhoneAnswer | JobRequest) -> None:
+    def _handle_message(
+        self, message: PhoneAnswer | JobRequest | BodyLimit | EvictionOrder
+    ) -> None:
         if isinstance(message, JobRequest):
             self._run_job(message)
+        elif isinstance(message, BodyLimit):
+            self._frontend.max_body_bytes = message.max_body_bytes
+        elif isinstance(message, EvictionOrder):
+            self._frontend.evict_connections(message.client_id)
         else:
             self._callbacks.pop(message.request_id)(message.answer)
 

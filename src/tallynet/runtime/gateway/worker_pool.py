@@ -123,6 +123,9 @@ class _WorkerHandle:
         self._channel.send_message(request)
         self.wait_start_time = min(self.wait_start_time, time.monotonic())
 
+    def send_message(self, message: object) -> None:
+        self._channel.send_message(message)
+
     def kill_process(self) -> None:
         self._channel.close()
         self._descriptors.close()
@@ -187,6 +190,10 @@ class WorkerPool:
         self.start()
         worker = self._select_worker()
         return bool(worker and worker.pass_connection(connection, order))
+
+    def broadcast_message(self, message: object) -> None:
+        for worker in self._workers:
+            worker.send_message(message)
 
     def start_job(self, job: Job, callback: Callable[[Any], None]) -> bool:
         """Return False if no worker is ready or, for an optional job, free."""

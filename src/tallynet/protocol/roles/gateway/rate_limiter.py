@@ -20,10 +20,17 @@ class RateLimiter:
 
     def take_token(self, client: Hashable, now: float) -> None:
         """Raise `RefusalError` if `client` has none."""
-        full_time = max(now, self._full_times.get(client, now))
-        if (delay := full_time - self._window - now) > 0:
+        if (delay := self.get_delay(client, now)) > 0:
             raise RefusalError(self._code, self._message, math.ceil(delay))
-        self._full_times[client] = full_time + self._interval
+        self.charge_token(client, now)
+
+    def get_delay(self, client: Hashable, now: float) -> float:
+        """Return the seconds until `client` has a token; at most 0 if it has one."""
+        return max(now, self._full_times.get(client, now)) - self._window - now
+
+    def charge_token(self, client: Hashable, now: float) -> None:
+        """The bucket can become negative."""
+        self._full_times[client] = max(now, self._full_times.get(client, now)) + self._interval
         self._full_times.move_to_end(client)
         while self._full_times and (
             len(self._full_times) > MAX_BUCKET_COUNT or next(iter(self._full_times.values())) < now

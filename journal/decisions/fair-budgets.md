@@ -1,0 +1,32 @@
+# Who loses when a gateway's budget is exhausted
+
+## Problem
+
+Every budget of a gateway was one counter, and refused whoever came next. A client that holds on longest then gets all of it. Within its documented limits, one address
+without a key [stopped a round](../bugs/guards-1-stalled-bodies-block-votes.md) and [took 1.7 GB](../bugs/guards-4-unread-labels-fill-memory.md). Five addresses could hold all connections.
+
+An address is not a client, though: a carrier puts thousands of phones behind one, and a proxy all of them.
+
+## Options
+
+None but the last was built; the figures are arithmetic.
+
+| option | why not |
+| --- | --- |
+| A fixed share for each address | With an eighth each, eight addresses still hold everything, and a proxy's gateway has 16 MiB: 170 votes of 94 KB. |
+| Close the oldest | A phone on a thin link is older than a connection that an attacker renews each few seconds. |
+| Close the longest silent one | One byte a second defeats it. |
+| Close one of the largest address | A thousand addresses with one stalled body each make a carrier's phones lose. |
+| **Stalled ones first; within each class, the largest address** | Chosen. |
+
+## The rule
+
+A connection earns one second for each 1,000 bytes that it moves, never beyond the present. It is *stalled* once it is 2 s behind, unless it waits for the peer.
+Nobody is evicted below a limit, so a single address can use a whole budget, and a stalled phone keeps its 30 s. At the limit, `select_evictions` frees an eighth, so that its scan of all connections is rare.
+
+Connections are different, since under a true overload each evicted one has wasted a handshake. One that progresses is evicted only if its address has over 64, and over twice as many as the newcomer's.
+The peer counts connections and the workers know their progress, so an eviction takes up to 0.2 s to free anything. The last 128 connections are therefore reserved for addresses that have few.
+
+## What remains
+
+Clients with thousands of addresses, which all keep sending, compete with phones as equals. Nothing before the signature's check tells them apart.
