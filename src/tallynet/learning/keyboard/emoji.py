@@ -7,10 +7,11 @@ _ELEMENT = (
     r"(?![©®™](?!\ufe0f))[\p{Extended_Pictographic}\p{Emoji_Modifier}][\ufe0e\ufe0f]*"
     r"\p{Emoji_Modifier}?[\ufe0e\ufe0f\U000e0020-\U000e007f]*"
 )
-# It has one group, so `split` returns the emoji at the odd indices.
+# It has one group, so `split` returns the emoji at the odd indices. The last repetition is
+# possessive, because Java would use a stack frame for each element otherwise.
 EMOJI_PATTERN = regex.compile(
     r"(\p{Regional_Indicator}{1,2}|[#*0-9][\ufe0e\ufe0f]*\u20e3"
-    rf"|{_ELEMENT}(?:\u200d{_ELEMENT})*)"
+    rf"|{_ELEMENT}(?:\u200d{_ELEMENT})*+)"
 )
 _SELECTOR_PATTERN = regex.compile(r"[\ufe0e\ufe0f]")
 _TEXT_STYLE_PATTERN = regex.compile(r"(?!\p{Emoji_Presentation})\p{Emoji}(?!\p{Emoji_Modifier})")

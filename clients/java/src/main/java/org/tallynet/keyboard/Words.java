@@ -158,6 +158,9 @@ final class Words {
     }
 
     private static String convertToLowerCase(String text) {
+        if (text.indexOf('\u03a3') >= 0) {
+            text = Tables.FINAL_SIGMA.matcher(text).replaceAll("$1\u03c2").replace('\u03a3', '\u03c3');
+        }
         return text.toLowerCase(Locale.ROOT).replace("i\u0307", "i");
     }
 
