@@ -104,7 +104,7 @@ def test_joined_phone_visits_and_its_directory_still_runs_as_a_peer(tmp_path, ru
         request = path / "request.json"
         run_command("membership", "sign", network.directory, request, "--output", certificates)
         assert "tallynet visit" in run_command("membership", "install", path, certificates)
-        assert Phone(path).run_visit(Application()).outcome == Outcome.NOT_VOTED
+        assert Phone(path).run_visit(Application()).outcome == Outcome.ENROLLING
         wait_until(lambda: network.clients[0].get_status().registered_count == 4)
         np.save(vote_path := tmp_path / "vote.npy", generate_vote(1, 3))
         assert "was not used" in run_command("visit", path, "--vote", 2, vote_path)

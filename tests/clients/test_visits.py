@@ -49,7 +49,7 @@ def list_confirmations(network):
 def test_visit_has_at_most_two_round_trips_and_shows_only_final_labels(network, phone):
     phone.set_vote(1, VOTE)
     phone.set_vote(2, OTHER_VOTE)
-    assert (phone.run_visit(), list_routes(network)) == (["VOTED"], ["enrollment", "state", "vote"])
+    assert (phone.run_visit(), list_routes(network)) == (["VOTED"], ["state", "enrollment", "vote"])
     assert (phone.run_visit(), list_routes(network)) == (["VOTED"], ["state"])
     network.decide_round(1, is_final=False)
     assert phone.run_visit() == ["counted 1", "CONFIRMED"]
@@ -261,7 +261,7 @@ def test_interrupted_download_continues_in_the_next_visit(network, phone, is_dam
     assert phone.run_visit() == ["REFUSED invalid_request"]
     network.requests.clear()
     assert phone.run_visit() == ["labels 1 7", "NOT_VOTED"]
-    offsets = [request.query.get("offset") for request in network.requests]
+    offsets = [request.query.get("offset") for request in network.list_requests("state")]
     assert offsets == ["9000"] + [None] * is_damaged
     assert np.array_equal(phone.read_labels(1), network.labels[1].vector)
 
@@ -299,7 +299,7 @@ def test_unregistered_phone_sends_its_ticket_again(network, phone):
 
 
 def test_no_server_is_asked_before_its_retry_after(network, phone):
-    refuse_requests(network, "enrollment", 429, "rate_limited", ("Retry-After", 3000), count=9)
+    refuse_requests(network, "state", 429, "rate_limited", ("Retry-After", 3000), count=9)
     assert phone.run_visit() == ["TIMED_OUT"]
     assert sorted(request.server for request in network.requests) == list(range(SERVER_COUNT))
 
@@ -317,7 +317,7 @@ def test_phone_waits_and_begins_a_second_pass(network, phone):
 
 
 def test_two_overloaded_servers_end_a_pass(network, phone):
-    refuse_requests(network, "enrollment", 503, "overloaded", ("Retry-After", 3000), count=9)
+    refuse_requests(network, "state", 503, "overloaded", ("Retry-After", 3000), count=9)
     assert phone.run_visit() == ["TIMED_OUT"]
     assert len(network.requests) == 2 < SERVER_COUNT
 

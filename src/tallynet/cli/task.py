@@ -47,7 +47,7 @@ def publish_task_file(
     if not (options := {name: value for name, value in values.items() if value is not None}):
         from tallynet.learning.text_task import read_text_task  # it imports SciPy
 
-        settings = read_text_task(task_path).create_settings()
+        settings = read_text_task(task_path, tokenizer=None).create_settings()
     elif not {"probe_count", "class_count"} <= options.keys():
         raise click.UsageError("Give both --probes and --classes, or neither and no other size.")
     else:

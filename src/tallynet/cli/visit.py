@@ -87,12 +87,12 @@ def visit_gateways(
     It needs no running peer. Final labels are written to PEER_DIRECTORY/state/labels/ROUND.npz.
     """
     application = _FixedVote(peer_directory, vote, task_digest, ready_task_digest)
-    print_report(Phone(peer_directory).run_visit(application, timeout, backlog))
+    print_report(report := Phone(peer_directory).run_visit(application, timeout, backlog))
     if vote and application.has_unused_vote:
-        click.echo(
-            f"{vote[1]} was not used: round {vote[0]} is not open, or the phone has a vote for it.",
-            err=True,
-        )
+        cause = f"round {vote[0]} is not open, or the phone has a vote for it"
+        if report.outcome is Outcome.ENROLLING:
+            cause = "the phone is not registered yet; repeat this command"
+        click.echo(f"{vote[1]} was not used: {cause}.", err=True)
 
 
 def print_report(report: VisitReport) -> None:

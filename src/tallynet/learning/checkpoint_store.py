@@ -1,18 +1,11 @@
 """Keeps a learner, its checkpoint and the peer's chain of decisions consistent."""
 
-import copy
 import logging
 from pathlib import Path
 
 from tallynet import client as api
 from tallynet.errors import OperatorError
-from tallynet.learning.checkpoint import (
-    CheckpointHeader,
-    apply_state,
-    encode_checkpoint,
-    lock_checkpoint,
-    read_matching_checkpoint,
-)
+from tallynet.learning.checkpoint import CheckpointHeader, encode_checkpoint, lock_checkpoint
 from tallynet.learning.file_versions import compute_file_version
 from tallynet.learning.learner import (
     State,
@@ -47,6 +40,7 @@ class CheckpointStore:
         if not self.path.exists():
             with lock_checkpoint(self.path):
                 if not self.path.exists():
+                    tasks.reset_learner()
                     self.save_learner(self.header)
                     return
         self._resume_learner()
@@ -87,20 +81,12 @@ class CheckpointStore:
         self._version = None
 
     def _read_checkpoint(self) -> tuple[bytes, CheckpointHeader, State]:
-        path, status = self.path, self._rounds.first_status
-        version = compute_file_version(path)
-        digest = self._tasks.adopt_checkpoint_task()
-        header, state = read_matching_checkpoint(path, self._learner, digest)
-        if header.network_digest != status.genesis_digest:
-            raise OperatorError(
-                f"checkpoint {path} belongs to network {header.network_digest}; "
-                f"the peer belongs to {status.genesis_digest}"
-            )
-        return version, header, state
+        version, status = compute_file_version(self.path), self._rounds.first_status
+        return version, *self._tasks.read_checkpoint(status.genesis_digest, "peer")
 
     def _load_learner(self, version: bytes, header: CheckpointHeader, state: State) -> None:
         self._version = None
-        apply_state(self.path, self._learner, state)
+        self._tasks.load_learner(header, state)
         self.header, self._version = header, version
 
     def _resume_learner(self) -> None:
@@ -115,13 +101,8 @@ class CheckpointStore:
                 raise self._describe_mismatch(header, "is not final on this peer") from error
 
         self._rounds.retry_round_request(header.round, check_history)
-        with wrap_learner_errors(self._learner, "get_state", 0):
-            initial_state = copy.deepcopy(dict(self._learner.get_state()))
-        try:
-            self._load_learner(version, header, state)
-        except OperatorError:
-            self._learner.set_state(initial_state)
-            raise
+        self._tasks.resume_learner(header, state)
+        self.header, self._version = header, version
 
     def _describe_mismatch(self, header: CheckpointHeader, reason: str) -> ChainMismatchError:
         return ChainMismatchError(

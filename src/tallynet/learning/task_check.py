@@ -25,7 +25,7 @@ def check_task(task: BaseTask, status: api.PeerStatus | Settings) -> None:
         if task.requires_minimum_label_votes:
             raise OperatorError(
                 f"the network's minimum label votes is {status.minimum_label_votes}, and the "
-                f"task's is {task.minimum_label_votes}, so its votes would spell private words; "
+                f"task's is {task.minimum_label_votes}, so labels would publish private words; "
                 f"this task needs a network created with {task.format_init_options()}"
             )
         _logger.warning(

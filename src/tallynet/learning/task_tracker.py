@@ -3,6 +3,7 @@
 Such a file is stored beside the checkpoint before the checkpoint names its task.
 """
 
+import copy
 import glob
 import hashlib
 from pathlib import Path
@@ -10,8 +11,13 @@ from pathlib import Path
 import msgspec
 
 from tallynet.errors import OperatorError
-from tallynet.learning.checkpoint import read_task_digest
-from tallynet.learning.learner import Learner, MigratingLearner, ScheduledLearner
+from tallynet.learning.checkpoint import (
+    CheckpointHeader,
+    apply_state,
+    read_matching_checkpoint,
+    read_task_digest,
+)
+from tallynet.learning.learner import Learner, MigratingLearner, ScheduledLearner, State
 from tallynet.learning.learner_calls import adapt_learner, wrap_learner_errors
 from tallynet.learning.task import BaseTask
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
@@ -41,14 +47,19 @@ class TaskTracker:
     def __init__(
         self, learner: Learner | ScheduledLearner, task: BaseTask, checkpoint_path: Path
     ) -> None:
-        self.task = self._first_task = task
+        """`learner` is not changed before `reset_learner` or `load_learner`."""
+        self.task = task
         self.steps = adapt_learner(learner, task, checkpoint_path.exists())
         self.can_migrate = isinstance(learner, MigratingLearner)
         self._learner = learner
         self._checkpoint_path = checkpoint_path
+        # A task that has a stored file may have been read from it. Only that file can then supply
+        # it to the next process, so it counts as missing once the file is deleted.
+        is_stored = self.can_migrate and self._locate_file(task.compute_digest()).exists()
+        self._given_tasks = [] if is_stored else [task]
 
     def has_task(self, task_digest: str) -> bool:
-        if self.task.has_digest(task_digest) or self._first_task.has_digest(task_digest):
+        if self._find_loaded_task(task_digest) is not None:
             return True
         return self.can_migrate and self._locate_file(task_digest).exists()
 
@@ -59,24 +70,62 @@ class TaskTracker:
 
     def change_task(self, task_digest: str, first_round: int | None) -> None:
         """`has_task` must be true for it. See `MigratingLearner` for `first_round`."""
-        known = (task for task in (self.task, self._first_task) if task.has_digest(task_digest))
-        task = next(known, None) or self._read_task(task_digest)
+        task = self._find_loaded_task(task_digest) or self._read_task(task_digest)
+        self._set_task(task, first_round)
+
+    def reset_learner(self) -> None:
+        """Give the learner this tracker's task, since an earlier tracker may have changed it."""
+        self._set_task(self.task, None)
+
+    def read_checkpoint(
+        self, network_digest: str, voter_name: str
+    ) -> tuple[CheckpointHeader, State]:
+        """Refuse a checkpoint of an unknown task or another network. The learner is not changed."""
+        path = self._checkpoint_path
+        if not self.has_task(digest := read_task_digest(path)):
+            digest = self.task.compute_digest()
+        header, state = read_matching_checkpoint(path, self._learner, digest)
+        if header.network_digest != network_digest:
+            raise OperatorError(
+                f"checkpoint {path} belongs to network {header.network_digest}; "
+                f"the {voter_name} belongs to {network_digest}"
+            )
+        return header, state
+
+    def load_learner(self, header: CheckpointHeader, state: State) -> None:
+        """Give the learner the task and the state of a result of `read_checkpoint`."""
+        if not self.task.has_digest(header.task_digest):
+            self.change_task(header.task_digest, None)
+        apply_state(self._checkpoint_path, self._learner, state)
+
+    def resume_learner(self, header: CheckpointHeader, state: State) -> None:
+        """Like `load_learner`, but a learner that refuses `state` keeps its task and its state."""
+        self.reset_learner()
+        with wrap_learner_errors(self._learner, "get_state", 0):
+            initial_task, initial_state = self.task, copy.deepcopy(dict(self._learner.get_state()))
+        try:
+            self.load_learner(header, state)
+        except OperatorError:
+            self._set_task(initial_task, None)
+            self._learner.set_state(initial_state)
+            raise
+
+    def _find_loaded_task(self, task_digest: str) -> BaseTask | None:
+        tasks = (self.task, *self._given_tasks)
+        return next((task for task in tasks if task.has_digest(task_digest)), None)
+
+    def _set_task(self, task: BaseTask, first_round: int | None) -> None:
         if isinstance(self._learner, MigratingLearner):
             with wrap_learner_errors(self._learner, "change_task", first_round or 0):
                 self.task = task  # first, so that a rollback after a failure changes it back
                 self._learner.change_task(task, first_round)
             self.steps = adapt_learner(self._learner, task, has_checkpoint=True)
 
-    def adopt_checkpoint_task(self) -> str:
-        """Give the learner the checkpoint's task. Return the digest that it must have."""
-        if not self.has_task(digest := read_task_digest(self._checkpoint_path)):
-            return self.task.compute_digest()
-        if not self.task.has_digest(digest):
-            self.change_task(digest, None)
-        return digest
-
     def delete_older_files(self, task_digest: str) -> None:
-        """Call it once the checkpoint has that task. A later file is of a later task."""
+        """Call it once the checkpoint has that task, and no round to learn needs a stored file.
+
+        A later file may be that of the announced task.
+        """
         if (current := self._locate_file(task_digest)).exists():
             for path in _list_task_files(self._checkpoint_path):
                 if path.stat().st_mtime_ns < current.stat().st_mtime_ns:

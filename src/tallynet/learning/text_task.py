@@ -10,7 +10,7 @@ import regex
 
 from tallynet.learning.bridge import Bridge
 from tallynet.learning.keyboard.task import MAXIMUM_TASK_BYTES, KeyboardTask, decode_task
-from tallynet.learning.keyboard.tokens import WORD_TOKENIZER
+from tallynet.learning.keyboard.tokens import WORD_TOKENIZER, Tokenizer
 from tallynet.learning.learner import Array
 from tallynet.learning.next_word import Examples, NextWordModel
 from tallynet.learning.task import Task
@@ -34,14 +34,15 @@ class _TaskFile(_Header):
     digest: str
 
 
-def read_text_task(path: Path) -> KeyboardTask | Task:
-    return parse_file(path, _decode_text_task, MAXIMUM_TASK_BYTES)
+def read_text_task(path: Path, tokenizer: Tokenizer | None = WORD_TOKENIZER) -> KeyboardTask | Task:
+    """See `decode_task` for `tokenizer`."""
+    return parse_file(path, lambda data: _decode_text_task(data, tokenizer), MAXIMUM_TASK_BYTES)
 
 
-def _decode_text_task(data: bytes) -> KeyboardTask | Task:
+def _decode_text_task(data: bytes, tokenizer: Tokenizer | None) -> KeyboardTask | Task:
     try:
         if msgspec.msgpack.decode(data, type=_Header).format_version != 1:
-            return decode_task(data)
+            return decode_task(data, tokenizer)
         content = msgspec.msgpack.decode(data, type=_TaskFile)
     except msgspec.DecodeError as error:
         raise ValueError(f"it is not a task file of `tallynet learn`: {error}") from error

@@ -18,9 +18,7 @@ from msgspec.structs import replace
 from tallynet import client as api
 from tallynet.errors import OperatorError
 from tallynet.learning.bridge import Mergeable, VoteLayout
-from tallynet.learning.checkpoint import (
-    lock_checkpoint,
-)
+from tallynet.learning.checkpoint import lock_checkpoint, read_task_digest
 from tallynet.learning.checkpoint_store import ChainMismatchError, CheckpointStore
 from tallynet.learning.learner import (
     Array,
@@ -65,7 +63,8 @@ class TrainingLoop:
     each vote is computed.
 
     A `MigratingLearner` follows the network from `task` to each later one, whose file is stored
-    beside the checkpoint. A new learner skips the rounds before the first one of `task`.
+    beside the checkpoint. A new learner skips the rounds before the first one of `task`. Any
+    learner skips the rounds of a task that it cannot use, if it can use a later one.
 
     The checkpoint is locked while a round runs. One that changes between two calls is loaded again.
     """
@@ -134,9 +133,11 @@ class TrainingLoop:
             self._check_task()
         except OperatorError:
             self._get_last_final_round()  # a peer that is catching up may lack orders
-            if checkpoint_path.exists():
-                self._tasks.adopt_checkpoint_task()
-            if not any(self.task.has_digest(p.task_digest) for p in self._periods.periods[:-1]):
+            digests = [period.task_digest for period in self._periods.periods]
+            saved = read_task_digest(checkpoint_path) if checkpoint_path.exists() else None
+            if saved in digests and self._tasks.has_task(saved) and not self.task.has_digest(saved):
+                return
+            if not any(map(self.task.has_digest, digests[:-1])):
                 self._check_task()
 
     def _check_task(self) -> None:
@@ -153,8 +154,12 @@ class TrainingLoop:
             return
         if header.round == 0:
             period = next(p for p in periods.periods if self.task.has_digest(p.task_digest))
-            header = replace(header, round=period.first_round - 1)
-        self._fetch_task(period)
+        else:
+            period = self._fetch_usable_period(period)
+        if (skipped_round := period.first_round - 1) > header.round:
+            decision_hash = self._rounds.get_final_record(skipped_round).decision_hash
+            self._checkpoint.wait_for_chain(header)  # its hash is about to be replaced
+            header = replace(header, round=skipped_round, decision_hash=decision_hash)
         self._checkpoint.mark_learner_modified()
         try:
             self._tasks.change_task(period.task_digest, period.first_round)
@@ -166,6 +171,24 @@ class TrainingLoop:
             self._select_mergeable()
         self._tasks.delete_older_files(period.task_digest)
         _logger.info("round %d has the task %s", period.first_round, period.task_digest)
+
+    def _fetch_usable_period(self, first: TaskPeriod) -> TaskPeriod:
+        """Return the first period from `first` on whose task the learner can use."""
+        *earlier, last = (p for p in self._periods.periods if p.first_round >= first.first_round)
+        for period in earlier:
+            try:
+                self._fetch_task(period)
+            except UnusableTaskError:
+                _logger.warning(
+                    "%s cannot use the task %s, which begins in round %d",
+                    type(self._learner).__name__,
+                    period.task_digest,
+                    period.first_round,
+                )
+            else:
+                return period
+        self._fetch_task(last)
+        return last
 
     def _fetch_task(self, period: TaskPeriod) -> None:
         if self._tasks.has_task(period.task_digest):

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tallynet.errors import OperatorError
-from tallynet.learning.checkpoint import CheckpointHeader, restore_checkpoint, save_checkpoint
+from tallynet.learning.checkpoint import CheckpointHeader, save_checkpoint
 from tallynet.learning.checkpoint_store import ChainMismatchError
 from tallynet.learning.learner import Array, Learner, LostRound, RoundLabels, ScheduledLearner
 from tallynet.learning.learner_calls import wrap_learner_errors
@@ -31,6 +31,8 @@ class VisitingLearner(LabelArchive):
     A round whose task it does not have counts as one without labels.
     """
 
+    has_task_of_phone = False  # it may have begun with a later task
+
     def __init__(
         self,
         learner: Learner | ScheduledLearner,
@@ -50,25 +52,25 @@ class VisitingLearner(LabelArchive):
         digest = genesis.compute_digest().hex()
         header = CheckpointHeader(type(learner).__name__, task.compute_digest(), digest, 0)
         if checkpoint_path.exists():
-            header = restore_checkpoint(
-                checkpoint_path, learner, self._tasks.adopt_checkpoint_task()
-            )
-        elif task.has_digest(self._first_task_digest):  # a later task is known only after a visit
+            header, state = self._tasks.read_checkpoint(digest, "phone")
+            self._tasks.resume_learner(header, state)
+        else:
+            self._tasks.reset_learner()
+        self._header = header
+        # A later task is known only after a visit.
+        if task.has_digest(self._first_task_digest) and not checkpoint_path.exists():
             # An order may have changed the minimum, so `compute_vote` checks that.
             check_task(
                 task, replace(genesis.settings, minimum_label_votes=task.minimum_label_votes)
             )
             save_checkpoint(checkpoint_path, learner, header)
-        if header.network_digest != digest:
-            raise OperatorError(
-                f"checkpoint {checkpoint_path} belongs to network {header.network_digest}; "
-                f"the phone belongs to {digest}"
-            )
-        self._header = header
 
     @property
     def completed_round(self) -> int:
         return self._header.round
+
+    def get_last_learned_round(self) -> int:
+        return self.completed_round
 
     def has_task(self, task: Task) -> bool:
         return self._tasks.has_task(task.task_digest)
@@ -96,6 +98,7 @@ class VisitingLearner(LabelArchive):
             self._prepare_vote()
             vote = self._tasks.steps.create_vote(previous)
         self._save_checkpoint()  # a `ScheduledLearner` may record what it has voted
+        self._tasks.delete_older_files(self._header.task_digest)
         return np.concatenate([vote, np.full(self._open_task.probe_count - len(vote), ABSTAIN)])
 
     def learn_new_rounds(self) -> None:
@@ -119,7 +122,9 @@ class VisitingLearner(LabelArchive):
         is_first = self._read_task_digest(round_number - 1) not in (None, task_digest)
         if is_first or not self._tasks.task.has_digest(task_digest):
             self._tasks.change_task(task_digest, round_number if is_first else None)
-            self._header = replace(self._header, round=round_number - 1, decision_hash=None)
+        if is_first and (previous := self.read_labels(round_number - 1)):
+            position = {"round": previous.round_number, "decision_hash": previous.decision_hash}
+            self._header = replace(self._header, **position)
         self._header = replace(self._header, task_digest=task_digest)
 
     def _learn_rounds(self, numbers: Sequence[int]) -> None:
@@ -133,7 +138,6 @@ class VisitingLearner(LabelArchive):
 
     def _save_checkpoint(self) -> None:
         save_checkpoint(self._checkpoint_path, self._learner, self._header)
-        self._tasks.delete_older_files(self._header.task_digest)
 
     def _check_open_task(self) -> None:
         """The certificate of a task does not have the number of its averaged probes."""

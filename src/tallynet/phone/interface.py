@@ -33,6 +33,8 @@ class Application:
 
     # Whether a visit downloads the file of each published task for which `has_task` is false.
     accepts_task_files = False
+    # Whether it can vote on the task of the `Phone`, whatever `has_task` returns.
+    has_task_of_phone = True
 
     def accept_labels(self, labels: FinalLabels) -> None:
         """Receive the labels of each final round, in the order of rounds."""
@@ -40,12 +42,13 @@ class Application:
     def compute_vote(self, round_number: int) -> ArrayLike | None:
         """Return a class or -1 for each probe, or None to send no vote in this visit.
 
-        The phone stores the vote before it sends it, and asks for no second one in that round.
+        The phone stores the vote before it sends it, and asks for no second one in that round,
+        unless a server has refused its first request because the phone has expired.
         """
         return None
 
     def has_task(self, task: Task) -> bool:
-        """Return whether it can vote on `task`. The task of the `Phone` needs no true result.
+        """Return whether it can vote on `task`. A phone enrolls only if it can on the open one.
 
         For an announced task, a true result tells the network that this phone is ready.
         """
@@ -81,6 +84,10 @@ class LabelStore(Application, abc.ABC):
     @abc.abstractmethod
     def read_labels(self, round_number: int) -> FinalLabels | None:
         """Return None if the phone has skipped that round, or has not reached it."""
+
+    def get_last_learned_round(self) -> int | None:
+        """A visit fetches the labels and the tasks that the store lacks from that round on."""
+        return None
 
 
 class Outcome(enum.Enum):

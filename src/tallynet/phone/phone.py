@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from functools import partial
 from pathlib import Path
 
 from tallynet.phone.directory import PhoneDirectory
@@ -11,7 +12,7 @@ from tallynet.phone.interface import Application, Outcome, VisitReport
 from tallynet.phone.platform import ServerError
 from tallynet.phone.session import Session
 from tallynet.phone.task_files import TaskDownloads
-from tallynet.phone.visit import Visit
+from tallynet.phone.visit import Visit, can_vote_on_task
 from tallynet.runtime.files import lock_exclusively
 from tallynet.voter_protocol.statements import Task, TaskFile
 
@@ -44,7 +45,7 @@ class Phone:
         deadline, self._hints.last_url = time.monotonic() + timeout, None
 
         def has_task(file: TaskFile) -> bool:
-            return file.task == self.task or application.has_task(file.task)
+            return can_vote_on_task(application, self.task, file.task)
 
         # It is the lock of `peer run`, so that a directory never has two voters at once.
         with (
@@ -57,7 +58,9 @@ class Phone:
                 return VisitReport(Outcome.TIMED_OUT, 1, {"the servers": error.message})
             failover = Failover(host, self._hints, deadline - time.monotonic())
             session = Session(state, shipped_list, key, application, failover, host, has_task)
-            downloads = TaskDownloads(self._files.state_path.parent)
+            downloads = TaskDownloads(
+                self._files.state_path.parent, partial(can_vote_on_task, application, self.task)
+            )
             visit = Visit(session, ticket, task, backlog, downloads=downloads)
             outcome = host.run_coroutine(visit.run_steps())
         return VisitReport(outcome, state.last_final_round + 1, failover.failures)

@@ -1,17 +1,22 @@
 """`GET /v1/task`: downloads the file of a published task, over as many visits as it takes."""
 
 import hashlib
+import shutil
+from collections.abc import Callable
 from pathlib import Path
 
+from tallynet.phone.interface import logger
 from tallynet.phone.platform import ServerError
+from tallynet.phone.results import fetch_old_result
 from tallynet.phone.session import Session
+from tallynet.phone.state import decode_result
 from tallynet.runtime.api.bodies import BINARY_TYPE
 from tallynet.runtime.api.exchange import ApiError, Response
 from tallynet.runtime.files import create_private_directory
 from tallynet.voter_protocol.bodies import require_section
 from tallynet.voter_protocol.certificates import VerificationError
 from tallynet.voter_protocol.fields import FormatError
-from tallynet.voter_protocol.statements import TaskFile
+from tallynet.voter_protocol.statements import Result, Task, TaskFile
 
 _PREFIX = "task-"
 
@@ -48,22 +53,82 @@ class TaskDownloads:
     So a file that the application cannot use is downloaded only once.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, has_task: Callable[[Task], bool]) -> None:
         self._directory = directory
+        self._has_task = has_task
 
-    async def deliver_file(self, session: Session, url: str, file: TaskFile) -> None:
+    async def fetch_round_task(self, session: Session, url: str, result: Result) -> None:
+        """Fetch the task of the round of `result`."""
+        if result.next_task is None:  # no task was published
+            return
+        if result.next_task.task == result.task:
+            await self._deliver_file(session, url, result.next_task)
+        else:
+            await self._fetch_task_after(session, url, result.round_number - 1, result.task)
+
+    async def fetch_open_task(self, session: Session, url: str, task: Task) -> None:
+        """Fetch `task`, which is that of the round after the last decided one."""
+        state = session.state
+        if held := state.decided_result or state.final_result:
+            await self._deliver_file(session, url, held.statement.next_task)
+        else:  # a recovery has discarded that result, and may have undone a later switch
+            await self._fetch_task_after(session, url, state.last_final_round, task)
+
+    async def fetch_announced_task(self, session: Session, url: str) -> None:
+        """It also deletes a download that no result names any more."""
+        if held := session.state.decided_result or session.state.final_result:
+            result = held.statement
+            self._delete_other_downloads(result.next_task, result.announced_task)
+            await self._deliver_file(session, url, result.announced_task)
+
+    def delete_oversized_downloads(self) -> None:
+        """Delete a download that has left no space for its copy, and so perhaps for the state."""
+        for path in self._directory.glob(f"{_PREFIX}*"):
+            if shutil.disk_usage(self._directory).free < path.stat().st_size:
+                path.unlink()
+
+    async def _fetch_task_after(
+        self, session: Session, url: str, round_number: int, task: Task
+    ) -> None:
+        if round_number and not self._has_task(task):
+            result = decode_result(await fetch_old_result(session, url, round_number))
+            await self._deliver_file(session, url, result.next_task)
+
+    async def _deliver_file(self, session: Session, url: str, file: TaskFile | None) -> None:
         """`file` is from a certificate."""
+        if file is None or not file.file_size or self._has_task(file.task):
+            return
         create_private_directory(self._directory)
-        path = self._directory / f"{_PREFIX}{file.file_digest.hex()}"
-        for other in set(self._directory.glob(f"{_PREFIX}*")) - {path}:
-            other.unlink()
-        with path.open("ab", buffering=0) as output:  # a crash can only fail the verification
-            while (offset := output.tell()) < file.file_size:
-                part, _ = await fetch_task_part(session, url, file.file_digest, offset)
-                output.write(part)
-        if hashlib.sha256(content := path.read_bytes()).digest() != file.file_digest:
+        self._delete_other_downloads(file)
+        path = self._locate_download(file)
+        available_size = shutil.disk_usage(self._directory).free
+        available_size += path.stat().st_size if path.exists() else 0
+        if available_size < (required_size := 2 * file.file_size):  # the application stores a copy
+            path.unlink(missing_ok=True)
+            message = "the task %s needs %d free bytes; %s has %d"
+            logger.warning(
+                message, file.task.task_digest, required_size, path.parent, available_size
+            )
+            return
+        try:
+            with path.open("ab") as output:  # a crash can only fail the verification
+                while (offset := output.tell()) < file.file_size:
+                    part, _ = await fetch_task_part(session, url, file.file_digest, offset)
+                    output.write(part)
+                    output.flush()
+            if hashlib.sha256(content := path.read_bytes()).digest() != file.file_digest:
+                raise VerificationError("the task's file does not match file_digest")
+            session.application.accept_task_file(file.task, content)
+        except (OSError, VerificationError):
+            path.unlink(missing_ok=True)
+            raise
+        if self._has_task(file.task):
             path.unlink()
-            raise VerificationError("the task's file does not match file_digest")
-        session.application.accept_task_file(file.task, content)
-        if session.application.has_task(file.task):
+
+    def _locate_download(self, file: TaskFile) -> Path:
+        return self._directory / f"{_PREFIX}{file.file_digest.hex()}"
+
+    def _delete_other_downloads(self, *kept_files: TaskFile | None) -> None:
+        kept_paths = {self._locate_download(file) for file in kept_files if file}
+        for path in set(self._directory.glob(f"{_PREFIX}*")) - kept_paths:
             path.unlink()

@@ -4,10 +4,11 @@ from collections.abc import Callable
 from http import HTTPStatus
 
 from tallynet.client import InvalidVoteError, convert_vote
+from tallynet.phone.backfill import backfill_rounds
 from tallynet.phone.confirmations import Confirmer
-from tallynet.phone.interface import Outcome
+from tallynet.phone.interface import Application, Outcome, logger
 from tallynet.phone.platform import ServerError
-from tallynet.phone.results import describe_labels, fetch_old_result, fetch_state
+from tallynet.phone.results import describe_labels, fetch_state
 from tallynet.phone.session import SERVER_ERRORS, Session, log_failure
 from tallynet.phone.state import StoredVote, decode_result
 from tallynet.phone.task_files import TaskDownloads
@@ -17,7 +18,11 @@ from tallynet.tally.vector import ClassRangeError, check_class_range
 from tallynet.voter_protocol.bodies import Body, Status
 from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.codec import PayloadCodec
-from tallynet.voter_protocol.statements import Task, TaskFile
+from tallynet.voter_protocol.statements import Task
+
+
+def can_vote_on_task(application: Application, phone_task: Task, task: Task) -> bool:
+    return (task == phone_task and application.has_task_of_phone) or application.has_task(task)
 
 
 class Visit:
@@ -46,15 +51,20 @@ class Visit:
         self._downloads = downloads if session.application.accepts_task_files else None
 
     async def run_steps(self) -> Outcome:
-        self._deliver_labels()
+        if self._downloads:
+            self._downloads.delete_oversized_downloads()
+        held = self._state.final_result
+        if not (self._downloads and held) or self._has_task(held.statement.task):
+            self._deliver_labels()
         if outcome := await self._session.try_servers(self._visit_server):
             return outcome
         return Outcome.FORKED if self._state.contradiction else Outcome.TIMED_OUT
 
     async def _visit_server(self, url: str) -> Outcome:
         state = self._state
-        is_enrolling = not (state.is_registered or await self._send_ticket(url))
-        outcome = Outcome.CONFIRMED
+        # The application of a running phone is in another process, so its tasks are unknown.
+        is_enrolling = not (self._asks_for_votes or await self._ensure_registration(url))
+        outcome, can_vote = Outcome.CONFIRMED, True
         try:
             status, self._status = self._status, None
             status = status or await self._fetch_results(url)
@@ -62,30 +72,52 @@ class Visit:
             self._accept_status(status)
             if state.contradiction is not None:
                 return await self._report_contradiction(state.contradiction)
+            if self._asks_for_votes:
+                # A registered phone raises the quorum, also of a round in which it cannot vote.
+                can_vote = await self._prepare_open_round(url, status.task)
+                is_enrolling = can_vote and not await self._ensure_registration(url)
+                if is_enrolling and not (state.vote or state.decided_result):
+                    return Outcome.ENROLLING
             if state.decided_result is None:
                 await self._check_final_receipt(url)
                 outcome = await self._submit_vote(url, status)
             elif not state.is_confirmed:
                 await self._confirmer.confirm_result(url, state.decided_result.certificate)
         except ServerError as error:
-            if error.code == "not_registered" and (
-                is_enrolling or not await self._send_ticket(url)
-            ):
+            if error.code != "not_registered":
+                raise
+            if not can_vote:
+                logger.warning("the phone does not enroll, since it lacks the next round's task")
+                return Outcome.NOT_VOTED
+            if is_enrolling or not await self._send_ticket(url):
                 return Outcome.ENROLLING
             raise
         await self._prepare_announced_task(url)
         return outcome
 
+    def _has_task(self, task: Task) -> bool:
+        return can_vote_on_task(self._session.application, self._task, task)
+
+    async def _prepare_open_round(self, url: str, task: Task) -> bool:
+        """Return whether the application has `task`, that of the first undecided round."""
+        session, state = self._session, self._state
+        if self._downloads and not (state.decided_result and state.is_registered):
+            await self._downloads.fetch_open_task(session, url, task)
+        await backfill_rounds(session, url, self._backlog, self._downloads)
+        return self._has_task(task)
+
     async def _prepare_announced_task(self, url: str) -> None:
         """The visit is complete without it, so the next one continues after a failure."""
         try:
-            await self._fetch_task_file(url, self._state.announced_task)
+            if self._downloads:
+                await self._downloads.fetch_announced_task(self._session, url)
         except SERVER_ERRORS as error:
             log_failure(url, error)
+        except OSError as error:
+            logger.warning("the announced task is not stored: %s", error)
 
-    async def _fetch_task_file(self, url: str, file: TaskFile | None) -> None:
-        if self._downloads and file and file.file_size and not self._session.has_task(file):
-            await self._downloads.deliver_file(self._session, url, file)
+    async def _ensure_registration(self, url: str) -> bool:
+        return self._state.is_registered or await self._send_ticket(url)
 
     async def _send_ticket(self, url: str) -> bool:
         """Return whether the phone is registered."""
@@ -100,26 +132,20 @@ class Visit:
 
     async def _fetch_results(self, url: str) -> Status:
         state = self._state
+        await self._deliver_labels_with_task(url)
         while True:
-            await self._fetch_next_task(url)
             status = await fetch_state(self._session, url, self._backlog, self._serves_results)
-            self._deliver_labels()
+            await self._deliver_labels_with_task(url)
             is_current = status.last_decided_round <= state.last_final_round
             if is_current or state.decided_result or state.contradiction:
                 return status
 
-    async def _fetch_next_task(self, url: str) -> None:
-        """The application gets each task before the labels or the vote of its first round."""
-        if (held := self._state.final_result) is not None:
-            await self._fetch_task_file(url, held.statement.next_task)
-
-    async def _fetch_restored_task(self, url: str, task: Task) -> None:
-        """A recovery discards the result that names the open task, and can undo a later switch."""
-        state, session = self._state, self._session
-        is_missing = task != self._task and not session.application.has_task(task)
-        if self._downloads and is_missing and state.last_final_round and not state.final_result:
-            certificate = await fetch_old_result(session, url, state.last_final_round)
-            await self._fetch_task_file(url, decode_result(certificate).next_task)
+    async def _deliver_labels_with_task(self, url: str) -> None:
+        """The application gets each task before the labels of its rounds."""
+        held = self._state.final_result
+        if self._downloads and held and self._state.has_undelivered_labels:
+            await self._downloads.fetch_round_task(self._session, url, held.statement)
+        self._deliver_labels()
 
     def _deliver_labels(self) -> None:
         if self._state.has_undelivered_labels and (held := self._state.final_result):
@@ -147,14 +173,17 @@ class Visit:
             log_failure(url, error)
 
     async def _submit_vote(self, url: str, status: Status) -> Outcome:
-        await self._fetch_next_task(url)
-        await self._fetch_restored_task(url, status.task)
         if (vote := self._state.vote or self._store_new_vote(status)) is None:
             return Outcome.NOT_VOTED
         is_retry, vote.is_sent = vote.is_sent, True
-        is_own = await VoteUploader(self._session, vote, is_retry).obtain_receipt(
-            url, status.attempt
-        )
+        try:
+            uploader = VoteUploader(self._session, vote, is_retry)
+            is_own = await uploader.obtain_receipt(url, status.attempt)
+        except ServerError as error:
+            if error.code == "not_registered" and self._asks_for_votes and not is_retry:
+                self._state.vote = None  # no server has admitted it, and the text may change
+                self._session.save_state()
+            raise
         return Outcome.VOTED if is_own else Outcome.VOTED_EARLIER
 
     def _store_new_vote(self, status: Status) -> StoredVote | None:
@@ -162,7 +191,7 @@ class Visit:
         minimum = self._state.server_list.minimum_label_votes
         if not (self._asks_for_votes and application.select_task(task, minimum)):
             return None
-        if status.task != task or not (task == self._task or application.has_task(task)):
+        if status.task != task or not self._has_task(task):
             expected = self._task if status.task == task else task
             raise ServerError("wrong_task", f"the round has {status.task}; expected {expected}")
         values = application.compute_vote(self._state.last_final_round + 1)

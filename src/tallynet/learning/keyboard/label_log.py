@@ -38,8 +38,10 @@ def read_spellings(
     labels, exponents = (column[task.is_spelling_probe] for column in result[1:])
     if isinstance(task.spelling, MaskedSpelling):
         return trie, list(task.spelling.read_words(result.round, labels, exponents))
-    if trie.round != result.round or isinstance(result, LostRound):
+    if isinstance(result, LostRound):
         return PrefixTrie.create_unknown(result.round + 1), []
+    if trie.round != result.round:
+        trie = PrefixTrie.create_unknown(result.round)
     return task.spelling.extend_trie(trie, labels, exponents)
 
 

@@ -20,7 +20,13 @@ from tallynet.learning.keyboard.predictor import (
 )
 from tallynet.learning.keyboard.private_text import PrivateText, read_private_text
 from tallynet.learning.keyboard.task import KeyboardTask, decode_task
-from tallynet.learning.keyboard.tokens import Text, encode_lines, split_tokens
+from tallynet.learning.keyboard.tokens import (
+    STORED_TOKENIZERS,
+    WORD_TOKENIZER,
+    Text,
+    encode_lines,
+    split_tokens,
+)
 from tallynet.learning.learner import Array, RoundLabels, State, batch_rounds
 from tallynet.learning.text import START_CLASS, TextWatcher, read_lines
 from tallynet.tally.accuracy import encode_accuracy
@@ -111,15 +117,18 @@ class Keyboard:
         self._select_model(self._train_model(last_round)._replace(spelling_round=last_round))
 
     def decode_task(self, content: bytes) -> KeyboardTask:
-        task = decode_task(content, self.task.tokenizer)
+        is_own = self.task.tokenizer not in STORED_TOKENIZERS.values()
+        task = decode_task(content, self.task.tokenizer if is_own else WORD_TOKENIZER)
         if self._language_model is not None and task.words != self.task.words:
             raise ValueError("it has another vocabulary than the keyboard's language model")
         return task
 
     def change_task(self, task: KeyboardTask, first_round: int | None) -> None:
         """It keeps the labels whose words remain, the elected words, and the held-out messages."""
-        self._log = self._log.restart_trie(first_round)
-        if task.compute_digest() == self.task.compute_digest():
+        is_same_task = task.compute_digest() == self.task.compute_digest()
+        if first_round or not is_same_task:
+            self._log = self._log.restart_trie(first_round)
+        if is_same_task:
             return
         self._log = self._log.convert_words(self.task.words, task.words)
         previous_models, self._models = self._models, []  # their weights are of the old classes

@@ -96,11 +96,15 @@ class _TaskFile(msgspec.Struct):
 class KeyboardTask(BaseTask):
     """Create one with `build_task` or `read_task`."""
 
+    requires_minimum_label_votes = True  # a label is a word that its voters have typed
+
     def __init__(
-        self, encoded_content: bytes, tokenizer: Tokenizer, forms: Mapping[str, str]
+        self, encoded_content: bytes, tokenizer: Tokenizer | None, forms: Mapping[str, str]
     ) -> None:
         content = self._content = msgspec.msgpack.decode(encoded_content, type=_Content)
-        if tokenizer is WORD_TOKENIZER:
+        if tokenizer is None:
+            tokenizer = Tokenizer(content.tokenizer_name, lambda _: [])
+        elif tokenizer is WORD_TOKENIZER:
             tokenizer = STORED_TOKENIZERS.get(content.tokenizer_name, tokenizer)
         if content.tokenizer_name != tokenizer.name:
             raise OperatorError(
@@ -127,7 +131,6 @@ class KeyboardTask(BaseTask):
             if alphabet is None
             else Spelling(self.class_count, spelling_count, alphabet)
         )
-        self.requires_minimum_label_votes = alphabet is not None and spelling_count > 0
         word_probe_count = content.context_probe_count + spelling_count
         self.accuracy_probe_count = content.accuracy_probe_count
         self.probe_count = word_probe_count + self.accuracy_probe_count
@@ -171,7 +174,8 @@ def read_task(path: str | Path, tokenizer: Tokenizer = WORD_TOKENIZER) -> Keyboa
     return parse_file(Path(path), lambda data: decode_task(data, tokenizer), MAXIMUM_TASK_BYTES)
 
 
-def decode_task(data: bytes, tokenizer: Tokenizer = WORD_TOKENIZER) -> KeyboardTask:
+def decode_task(data: bytes, tokenizer: Tokenizer | None = WORD_TOKENIZER) -> KeyboardTask:
+    """Without `tokenizer`, the task has its settings and its digest, but finds no words."""
     document = msgspec.msgpack.decode(data, type=_TaskFile)
     if hashlib.sha256(document.content).hexdigest() != document.digest:
         raise ValueError("it is damaged: its content does not match its digest")

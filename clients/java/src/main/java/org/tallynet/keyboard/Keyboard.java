@@ -109,8 +109,8 @@ public final class Keyboard {
     }
 
     /**
-     * Continues with {@code next}, which the last learned round did not have. It keeps the elected
-     * words, and the labels whose word and context remain. Call {@link #setMessages} afterwards.
+     * Continues with {@code next}. It keeps the elected words, and the labels whose word and
+     * context remain. Call {@link #setMessages} afterwards.
      */
     public void changeTask(KeyboardTask next) {
         labelTable = labelTable.convertToTask(next);
@@ -118,9 +118,14 @@ public final class Keyboard {
         setMessages(Collections.emptyList());
     }
 
-    /** Passes over a final round of another task. */
+    /** Passes over a final round of a task that the keyboard neither has nor gets later. */
     public void skipRound(int round) {
-        labelTable.skipRound(Math.max(round, getLastRound()));
+        skipRound(round, "");
+    }
+
+    /** Passes over a final round of the task {@code taskDigest}, unless it has a later round. */
+    public void skipRound(int round, String taskDigest) {
+        if (round > getLastRound()) labelTable.skipRound(round, taskDigest);
     }
 
     /** Replaces the private text. The oldest message comes first. */
@@ -145,11 +150,6 @@ public final class Keyboard {
         if (round <= getLastRound()) {
             throw new IllegalArgumentException(
                     "round is " + round + "; expected above " + getLastRound());
-        }
-        if (exponents == null && task.minimumLabelVotes > 1) {
-            throw new IllegalArgumentException(
-                    "exponents is null, so the network's labels need 1 vote; "
-                    + "the task needs " + task.minimumLabelVotes);
         }
         exponents = exponents == null ? new byte[labels.length] : exponents;
         checkProbeCount(

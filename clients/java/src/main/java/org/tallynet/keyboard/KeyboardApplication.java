@@ -44,7 +44,7 @@ public abstract class KeyboardApplication implements Application {
                 changeTask(changed, tasks.readTask(labels.task.taskDigest));
                 changed.learnRound(labels.roundNumber, labels.classes, labels.countExponents);
             } else {
-                changed.skipRound(labels.roundNumber);
+                changed.skipRound(labels.roundNumber, labels.task.taskDigest);
             }
         }
         storeKeyboard(changed);

@@ -32,11 +32,14 @@ final class LabelTable {
     private final KeyboardTask task;
     // For each entry of tables, the context that its key has hashed; see packContext.
     private final long[][] contexts = new long[Schedule.MAXIMUM_ORDER + 1][0];
-    private List<String> prefixes = new ArrayList<>(); // the trie after lastRound
+    private String lastTaskDigest; // that of lastRound
+    // The trie after lastRound. It is empty unless this table has learned that round.
+    private List<String> prefixes = new ArrayList<>();
     private List<Probes.Label> parents = Collections.emptyList(); // static labels of lastRound
 
     LabelTable(KeyboardTask task) {
         this.task = task;
+        lastTaskDigest = task.getDigest();
         Arrays.fill(tables, new NgramTable(new long[0], new float[0]));
     }
 
@@ -50,7 +53,8 @@ final class LabelTable {
      * Returns a copy of the trie of {@code round}, which is empty if it depends on missing labels.
      */
     List<String> selectTrie(int round) {
-        if (round % Spelling.EPOCH_ROUND_COUNT == 1)
+        boolean beginsTask = round == lastRound + 1 && !lastTaskDigest.equals(task.getDigest());
+        if (beginsTask || round % Spelling.EPOCH_ROUND_COUNT == 1)
             return new ArrayList<>(Collections.singleton(""));
         return round == lastRound + 1 ? new ArrayList<>(prefixes) : new ArrayList<>();
     }
@@ -69,12 +73,14 @@ final class LabelTable {
         parents = task.schedule.selectStaticProbes(round).decodeLabels(
                 task.contextProbes, labels, exponents);
         lastRound = round;
+        lastTaskDigest = task.getDigest();
     }
 
-    /** That round had another task, so this one begins in the next round, or later. */
-    void skipRound(int round) {
+    /** Passes over {@code round}, which had the task {@code taskDigest}. */
+    void skipRound(int round, String taskDigest) {
         lastRound = round;
-        prefixes = new ArrayList<>(Collections.singleton(""));
+        lastTaskDigest = taskDigest;
+        prefixes = new ArrayList<>();
         parents = Collections.emptyList();
     }
 
@@ -99,7 +105,7 @@ final class LabelTable {
             converted.mergeEntries(order, entries);
         }
         converted.spellingVotes.putAll(spellingVotes);
-        converted.skipRound(lastRound);
+        converted.skipRound(lastRound, lastTaskDigest);
         return converted;
     }
 
@@ -126,6 +132,7 @@ final class LabelTable {
             output.writeInt(label.word);
             output.writeByte(label.exponent);
         }
+        output.writeUTF(lastTaskDigest);
     }
 
     void readState(DataInputStream input) throws IOException {
@@ -151,6 +158,7 @@ final class LabelTable {
             int[] context = {input.readInt(), input.readInt(), input.readInt()};
             parents.add(new Probes.Label(context, input.readInt(), input.readByte()));
         }
+        if (input.available() > 0) lastTaskDigest = input.readUTF(); // 0.3.0 has not stored it
     }
 
     private float estimateVotes(int exponent) {

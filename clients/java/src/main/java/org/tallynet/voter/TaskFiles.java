@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.logging.Logger;
 import org.tallynet.voter.Gateways.RoundsReplaced;
 import org.tallynet.voter.Records.Result;
 import org.tallynet.voter.Records.TaskFile;
@@ -18,6 +21,7 @@ import org.tallynet.voter.ServerList.Server;
 /** The tasks that the held results name, and GET /v1/task, which may take several visits. */
 final class TaskFiles {
     private static final String PREFIX = "download-";
+    private static final Logger LOGGER = Logger.getLogger("org.tallynet.voter");
 
     private final Phone phone;
     private final PhoneState state;
@@ -48,22 +52,41 @@ final class TaskFiles {
         return file != null && hasTask(file.task) ? file.fileDigest : new byte[0];
     }
 
-    /** The application gets each task before the labels or the vote of its first round. */
-    void fetchNextTask(Server server) throws IOException, ServerFailure, RoundsReplaced {
-        if (state.finalResult != null) deliverFile(server, state.finalResult.statement.nextTask);
+    /** Returns whether a visit would download the file of {@code task}. */
+    boolean isMissing(Task task) {
+        return application.acceptsTaskFiles() && !hasTask(task);
     }
 
-    /** A recovery discards the result that names the open task, and can undo a later switch. */
-    void fetchRestoredTask(Server server, Task task)
+    /** Fetches the task of the round of {@code result}. */
+    void fetchRoundTask(Server server, Result result)
             throws IOException, ServerFailure, RoundsReplaced {
-        if (state.finalResult != null || state.lastFinalRound == 0) return;
-        if (!application.acceptsTaskFiles() || hasTask(task)) return;
-        String query = "&decided=1&after=" + (state.lastFinalRound - 1);
+        if (result.nextTask == null) return; // no task was published
+        if (result.nextTask.task.equals(result.task)) {
+            deliverFile(server, result.nextTask);
+        } else {
+            fetchTaskAfter(server, result.roundNumber - 1, result.task);
+        }
+    }
+
+    /** Fetches {@code task}, which is that of the round after the last decided one. */
+    void fetchOpenTask(Server server, Task task) throws IOException, ServerFailure, RoundsReplaced {
+        HeldResult held = findNewestResult();
+        if (held == null) { // a recovery has discarded it, and may have undone a later switch
+            fetchTaskAfter(server, state.lastFinalRound, task);
+        } else {
+            deliverFile(server, held.statement.nextTask);
+        }
+    }
+
+    private void fetchTaskAfter(Server server, int roundNumber, Task task)
+            throws IOException, ServerFailure, RoundsReplaced {
+        if (roundNumber == 0 || !isMissing(task)) return;
+        String query = "&decided=1&after=" + (roundNumber - 1);
         Gateways.Answer answer = gateways.sendRequest(server, "state", query, null);
         Result result = new Result(gateways.verifyCertificate(answer).statement);
         require(
-                result.roundNumber == state.lastFinalRound,
-                "round_number is " + result.roundNumber + "; expected " + state.lastFinalRound);
+                result.roundNumber == roundNumber,
+                "round_number is " + result.roundNumber + "; expected " + roundNumber);
         deliverFile(server, result.nextTask);
     }
 
@@ -71,34 +94,87 @@ final class TaskFiles {
         deliverFile(server, findAnnouncedTask());
     }
 
+    /** Deletes a download that no result names any more. */
+    void deleteUnusedDownloads() throws IOException {
+        HeldResult held = findNewestResult();
+        if (held == null) return;
+        deleteOtherDownloads(held.statement.nextTask, held.statement.announcedTask);
+    }
+
+    /** Deletes a download that has left no space for its copy, and so perhaps for the state. */
+    void deleteOversizedDownloads() throws IOException {
+        for (File download : listDownloads()) {
+            if (phone.directory.getUsableSpace() < download.length()) {
+                Files.delete(download.toPath());
+            }
+        }
+    }
+
+    private HeldResult findNewestResult() {
+        return state.decidedResult == null ? state.finalResult : state.decidedResult;
+    }
+
     private TaskFile findAnnouncedTask() {
-        HeldResult held = state.decidedResult == null ? state.finalResult : state.decidedResult;
+        HeldResult held = findNewestResult();
         return held == null ? null : held.statement.announcedTask;
     }
 
     /** A file that the application cannot use is kept, so that it is downloaded only once. */
     private void deliverFile(Server server, TaskFile file)
             throws IOException, ServerFailure, RoundsReplaced {
-        if (file == null || file.fileSize == 0) return;
-        if (!application.acceptsTaskFiles() || hasTask(file.task)) return;
-        File target = new File(phone.directory, PREFIX + Crypto.formatHex(file.fileDigest));
+        if (file == null || file.fileSize == 0 || !isMissing(file.task)) return;
+        File target = locateDownload(file);
+        deleteOtherDownloads(file);
+        long requiredSize = 2L * file.fileSize - target.length(); // the application stores a copy
+        if (phone.directory.getUsableSpace() < requiredSize) {
+            Files.deleteIfExists(target.toPath());
+            LOGGER.warning("the task " + file.task.taskDigest + " needs " + 2L * file.fileSize
+                    + " free bytes; " + phone.directory + " has "
+                    + phone.directory.getUsableSpace());
+            return;
+        }
+        boolean isKept = false;
+        try {
+            // It is not synced, since a crash can only fail the verification.
+            try (FileOutputStream output = new FileOutputStream(target, true)) {
+                while (target.length() < file.fileSize) {
+                    isKept = true; // the next visit continues after a failed request
+                    byte[] part = fetchPart(server, file, target.length());
+                    isKept = false;
+                    output.write(part);
+                }
+            }
+            byte[] content = Files.readAllBytes(target.toPath());
+            require(
+                    Arrays.equals(Crypto.computeHash(content), file.fileDigest),
+                    "the task's file does not match file_digest");
+            application.acceptTaskFile(file.task, content);
+            isKept = !hasTask(file.task);
+        } finally {
+            if (!isKept) Files.deleteIfExists(target.toPath());
+        }
+    }
+
+    private File locateDownload(TaskFile file) {
+        return new File(phone.directory, PREFIX + Crypto.formatHex(file.fileDigest));
+    }
+
+    private List<File> listDownloads() throws IOException {
+        List<File> downloads = new ArrayList<>();
         try (DirectoryStream<Path> paths =
                         Files.newDirectoryStream(phone.directory.toPath(), PREFIX + "*")) {
-            for (Path path : paths) {
-                if (!path.equals(target.toPath())) Files.delete(path);
-            }
+            for (Path path : paths) downloads.add(path.toFile());
         }
-        // It is not synced, since a crash can only fail the verification.
-        try (FileOutputStream output = new FileOutputStream(target, true)) {
-            while (target.length() < file.fileSize) {
-                output.write(fetchPart(server, file, target.length()));
-            }
+        return downloads;
+    }
+
+    /** Each of {@code keptFiles} may be null. */
+    private void deleteOtherDownloads(TaskFile... keptFiles) throws IOException {
+        List<File> downloads = listDownloads();
+        for (TaskFile file : keptFiles) {
+            if (file != null) downloads.remove(locateDownload(file));
         }
-        byte[] content = Files.readAllBytes(target.toPath());
-        boolean isIntact = Arrays.equals(Crypto.computeHash(content), file.fileDigest);
-        if (isIntact) application.acceptTaskFile(file.task, content);
-        if (!isIntact || hasTask(file.task)) Files.delete(target.toPath());
-        require(isIntact, "the task's file does not match file_digest");
+        for (File download : downloads) Files.delete(download.toPath());
     }
 
     private byte[] fetchPart(Server server, TaskFile file, long offset)

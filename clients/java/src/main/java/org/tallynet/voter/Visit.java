@@ -1,6 +1,7 @@
 package org.tallynet.voter;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.logging.Logger;
 import org.tallynet.voter.Gateways.RoundsReplaced;
@@ -43,7 +44,10 @@ final class Visit {
     }
 
     Outcome runSteps() throws IOException {
-        deliverLabels();
+        tasks.deleteOversizedDownloads();
+        if (state.hasUndeliveredLabels && !tasks.isMissing(state.finalResult.statement.task)) {
+            deliverLabels();
+        }
         Server server;
         while ((server = failover.selectServer(gateways.listServers())) != null) {
             ServerFailure failure;
@@ -63,14 +67,22 @@ final class Visit {
     }
 
     private Outcome visitServer(Server server) throws IOException, ServerFailure, RoundsReplaced {
-        boolean isEnrolling = !state.isRegistered && !sendTicket(server);
+        boolean isEnrolling = false;
+        boolean canVote = true;
         try {
             Status status = fetchResults(server);
             if (state.contradiction != null) {
                 return reportContradiction();
             }
+            if (state.decidedResult == null || !state.isRegistered) {
+                tasks.fetchOpenTask(server, status.task);
+            }
+            // A registered phone raises the quorum, also of a round in which it cannot vote.
+            canVote = tasks.hasTask(status.task);
+            isEnrolling = canVote && !state.isRegistered && !sendTicket(server);
             Outcome outcome = Outcome.CONFIRMED;
             if (state.decidedResult == null) {
+                if (isEnrolling && state.votePayload == null) return Outcome.ENROLLING;
                 checkFinalReceipt(server);
                 outcome = submitVote(server, status);
             } else if (!state.isConfirmed) {
@@ -79,9 +91,12 @@ final class Visit {
             prepareAnnouncedTask(server);
             return outcome;
         } catch (ServerFailure failure) {
-            if (failure.code.equals("not_registered") && (isEnrolling || !sendTicket(server))) {
-                return Outcome.ENROLLING;
+            if (!failure.code.equals("not_registered")) throw failure;
+            if (!canVote) {
+                LOGGER.warning("the phone does not enroll, since it lacks the next round's task");
+                return Outcome.NOT_VOTED;
             }
+            if (isEnrolling || !sendTicket(server)) return Outcome.ENROLLING;
             throw failure;
         }
     }
@@ -89,8 +104,11 @@ final class Visit {
     /** The visit is complete without it, so the next one continues after a failure. */
     private void prepareAnnouncedTask(Server server) throws IOException, RoundsReplaced {
         try {
+            tasks.deleteUnusedDownloads();
             tasks.fetchAnnouncedTask(server);
-        } catch (ServerFailure | FormatException failure) {
+        } catch (InterruptedIOException interruption) {
+            throw interruption;
+        } catch (ServerFailure | IOException failure) {
             logFailure(server, failure);
         }
     }
@@ -109,10 +127,10 @@ final class Visit {
     }
 
     private Status fetchResults(Server server) throws IOException, ServerFailure, RoundsReplaced {
+        deliverLabelsWithTask(server);
         while (true) {
-            tasks.fetchNextTask(server);
             Status status = downloader.fetchState(server);
-            deliverLabels();
+            deliverLabelsWithTask(server);
             if (state.contradiction != null
                     || state.decidedResult != null
                     || status.lastDecidedRound <= state.lastFinalRound) {
@@ -121,13 +139,20 @@ final class Visit {
         }
     }
 
-    private void deliverLabels() throws IOException {
+    /** The application gets each task before the labels of its rounds. */
+    private void deliverLabelsWithTask(Server server)
+            throws IOException, ServerFailure, RoundsReplaced {
         if (state.hasUndeliveredLabels) {
-            HeldResult held = state.finalResult;
-            application.acceptLabels(new Labels(held.statement, held.decodeLabels()));
-            state.hasUndeliveredLabels = false;
-            state.save();
+            tasks.fetchRoundTask(server, state.finalResult.statement);
+            deliverLabels();
         }
+    }
+
+    private void deliverLabels() throws IOException {
+        HeldResult held = state.finalResult;
+        application.acceptLabels(new Labels(held.statement, held.decodeLabels()));
+        state.hasUndeliveredLabels = false;
+        state.save();
     }
 
     private Outcome reportContradiction() throws IOException, RoundsReplaced {
@@ -155,8 +180,6 @@ final class Visit {
             throws IOException, ServerFailure, RoundsReplaced {
         boolean isRetry = state.votePayload != null;
         if (!isRetry) {
-            tasks.fetchNextTask(server);
-            tasks.fetchRestoredTask(server, status.task);
             Task task = tasks.findOpenTask() == null ? status.task : tasks.findOpenTask();
             if (!status.task.equals(task) || !tasks.hasTask(task)) {
                 Task expected = status.task.equals(task) ? shippedTask : task;
@@ -183,7 +206,16 @@ final class Visit {
         }
         if (state.receipt == null
                 || PhoneState.decodeReceipt(state.receipt).attempt < status.attempt) {
-            uploader.sendVote(server, isRetry);
+            try {
+                uploader.sendVote(server, isRetry);
+            } catch (ServerFailure failure) {
+                if (!isRetry && failure.code.equals("not_registered")) { // no server has admitted it
+                    state.votePayload = null;
+                    state.voteTask = null;
+                    state.save();
+                }
+                throw failure;
+            }
         }
         return uploader.isReceiptForStoredVote() ? Outcome.VOTED : Outcome.VOTED_EARLIER;
     }

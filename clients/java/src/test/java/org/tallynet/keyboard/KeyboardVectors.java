@@ -123,7 +123,6 @@ public final class KeyboardVectors {
         checkRefusal("not a keyboard task", () -> KeyboardTask.decodeFile(new byte[0]));
         checkRefusal("Corrupt", () -> Keyboard.decodeState(task, segmenter, state));
         checkRefusal("round is 0", () -> keyboard.learnRound(0, labels, new byte[labels.length]));
-        checkRefusal("exponents is null", () -> keyboard.learnRound(1, labels, null));
         checkRefusal("expected at least", () -> keyboard.learnRound(1, new int[1], new byte[1]));
         checkRefusal("probeCount is 1", () -> keyboard.createVote(1, 1));
     }

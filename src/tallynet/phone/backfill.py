@@ -1,0 +1,52 @@
+"""Fetches what a learner's store lacks of the rounds that the phone has passed.
+
+Another program may have used the phone's directory: `peer run` skips rounds, and neither it nor
+`tallynet visit` downloads a task.
+"""
+
+from tallynet.phone.interface import FinalLabels, LabelStore, logger
+from tallynet.phone.platform import ServerError
+from tallynet.phone.results import fetch_old_labels, fetch_old_result
+from tallynet.phone.session import Session
+from tallynet.phone.state import decode_result
+from tallynet.phone.task_files import TaskDownloads
+
+
+async def backfill_rounds(
+    session: Session, url: str, backlog: int | None, downloads: TaskDownloads | None
+) -> None:
+    """Without `downloads`, it fetches only labels. The last learned round is never skipped."""
+    store, last_round = session.application, session.state.last_final_round
+    if not isinstance(store, LabelStore) or (learned := store.get_last_learned_round()) is None:
+        return
+    if 0 < learned <= last_round:  # the learner compares its decision, and extends its labels
+        await _obtain_labels(session, url, store, learned)
+    # The labels have only the digest of their task, and its result has the rest.
+    held, task_digests = session.state.final_result, set()
+    if downloads and held and learned < last_round:
+        await downloads.fetch_round_task(session, url, held.statement)
+        task_digests.add(held.statement.task.task_digest)
+    for number in range(max(learned, last_round - (backlog or last_round)) + 1, last_round + 1):
+        labels = await _obtain_labels(session, url, store, number)
+        if downloads and labels and labels.task_digest and labels.task_digest not in task_digests:
+            result = decode_result(await fetch_old_result(session, url, number))
+            await downloads.fetch_round_task(session, url, result)
+            task_digests.add(labels.task_digest)
+
+
+async def _obtain_labels(
+    session: Session, url: str, store: LabelStore, round_number: int
+) -> FinalLabels | None:
+    if (labels := store.read_labels(round_number)) is not None:
+        return labels
+    previous = store.read_labels(round_number - 1)
+    base = None if previous is None else previous.labels
+    try:
+        labels = await fetch_old_labels(session, url, round_number, base)
+    except ServerError as error:
+        if error.code != "labels_lost":
+            raise
+        logger.warning("round %d counts as a round without labels: %s", round_number, error)
+        return None
+    store.accept_labels(labels)
+    return labels

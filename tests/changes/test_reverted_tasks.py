@@ -1,0 +1,91 @@
+"""Keyboards across reverts, cancellations and gaps. `KeyboardFleet` checks each of their votes."""
+
+import pytest
+
+from tallynet.client import Client
+from tallynet.embedding import EmbeddedPeer
+from tests.changes.keyboard_fleet import run_keyboard_fleet
+from tests.cluster.support import run_command, wait_until
+
+
+def test_phone_votes_after_a_revert_to_the_first_task(keyboard_fleet):
+    fleet, phone = keyboard_fleet, keyboard_fleet.visitor
+    fleet.switch_task("B", phone)
+    fleet.run_round(phone)
+
+    fleet.switch_task("A", phone)
+    fleet.run_rounds(2, phone)
+
+    phone.check_model()
+
+
+def test_learners_keep_the_file_of_a_task_that_returns_while_they_are_away(keyboard_fleet):
+    fleet, devices = keyboard_fleet, (keyboard_fleet.visitor, keyboard_fleet.trainer)
+    fleet.switch_task("B")
+    fleet.run_round(*devices)
+    fleet.switch_task("C")
+    fleet.switch_task("B")
+
+    fleet.run_rounds(2, *devices)
+
+    for device in devices:
+        device.check_model()
+
+
+def test_sleeping_phone_learns_both_periods_of_a_returning_task(keyboard_fleet):
+    fleet, phone = keyboard_fleet, keyboard_fleet.visitor
+    fleet.run_round(phone)
+    for name in "BCB":
+        fleet.switch_task(name)
+    fleet.run_rounds(3)  # these elect the first word
+    fleet.switch_task("D")
+
+    fleet.run_round(phone)
+
+    phone.check_model()
+    assert len(list(phone.directory.glob("*.task"))) == 2  # the shipped one, and that of D
+
+
+@pytest.mark.parametrize("program", ["peer run", "visit"])
+def test_phone_learns_the_rounds_that_another_program_has_passed(tmp_path, free_ports, program):
+    with run_keyboard_fleet(tmp_path, phone_api_port=free_ports[0]) as fleet:
+        fleet.run_round(phone := fleet.visitor)
+        fleet.switch_task("B")
+        fleet.run_rounds(3)
+        fleet.switch_task("C")
+        if program == "visit":
+            run_command("visit", phone.directory)
+        else:
+            with EmbeddedPeer(phone.directory):
+                client = Client.from_peer_directory(phone.directory)
+                wait_until(lambda: client.get_status().state == "ready")
+
+        fleet.run_round(phone)
+
+        phone.check_model()
+
+
+def test_java_keyboard_that_skips_a_switch_spells_nothing(keyboard_fleet, java_command):
+    fleet = keyboard_fleet
+    (phone := fleet.create_java_device(java_command)).enroll()
+    fleet.switch_task("B")
+    fleet.run_rounds(3)
+
+    fleet.run_round(phone, backlog=1)
+    fleet.run_round(phone)
+
+    phone.check_model()
+
+
+def test_new_java_keyboard_gets_the_first_task_after_a_cancellation(keyboard_fleet, java_command):
+    fleet = keyboard_fleet
+    fleet.run_rounds(2)
+    fleet.publish_task("B")
+    fleet.switch_task("A")
+    (phone := fleet.create_java_device(java_command, "B")).enroll()
+    fleet.visitor.install("B")
+
+    fleet.run_rounds(3, phone, fleet.visitor)
+
+    phone.check_model()
+    fleet.visitor.check_model()
