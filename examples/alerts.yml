@@ -78,6 +78,14 @@ groups:
           summary: "{{ $labels.instance }} cannot take part: {{ $labels.cause }}."
           remedy: "`tallynet cluster status` prints the reason and its remedy."
 
+      - alert: TallynetGatewayNotSigning
+        expr: tallynet_gateway_signing == 0 unless on (job, instance) tallynet_cause{cause!~"waiting_for_.*|deciding"} == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} signs no certificate for phones."
+          remedy: Its log has the cause as `gateway_not_signing`.
+
       - alert: TallynetDiskLow
         expr: tallynet_disk_free_bytes < 0.1 * tallynet_disk_size_bytes
         for: 5m

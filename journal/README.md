@@ -29,6 +29,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [A renamed marker tells a restart from every copy](decisions/commit-marker.md)
 - [One consensus for two levels, and the freshness proof](decisions/consensus.md) (superseded by [The size of a quorum](decisions/quorum-size.md))
 - [CPU on the critical path, and the round of ten peers](decisions/critical-path-cpu.md)
+- [One list of the kinds of confirmed data](decisions/data-kinds.md)
 - [Servers as an ordinary service](decisions/deployment.md)
 - [One diagnosis, and how it tells a stall from a wait](decisions/diagnosis.md)
 - [Getting a vote to its holders](decisions/dispersal.md)
@@ -203,6 +204,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
 - [clients-11: the backup of a phone lacked its labels](bugs/clients-11-backup-omits-labels.md)
 - [core-2: erased votes stayed readable in the database file](bugs/core-2-erased-votes-in-pages.md)
+- [core-4: a slow backup postponed the erasure until the next commit](bugs/core-4-backup-postpones-erasure.md)
 - [design-5: an exception in a phone's read or job ended the gateway](bugs/design-5-read-of-a-phone-ends-its-gateway.md)
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
@@ -238,6 +240,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [disk-302: `chown -R` or a logout stopped a network that had its quorum](bugs/disk-302-chown-or-logout-stops-a-network.md)
 - [disk-303: votes outlived their retention in `damaged-N/`](bugs/disk-303-votes-stay-in-damaged-files.md)
 - [disk-304: a backup could lack the sum that its database names](bugs/disk-304-backup-misses-a-replaced-sum.md)
+- [gateway-1: disk replacements dropped the vote ids of expired phones](bugs/gateway-1-ids-of-expired-phones.md)
 - [gateway-5: a gateway with a full disk served a stale state](bugs/gateway-5-full-disk-serves-stale-state.md)
 - [gateway-8: valid votes got 413 around a task switch](bugs/gateway-8-valid-vote-is-too-large.md)
 - [gateway-9: a phone's permission opened a tally to another reader](bugs/gateway-9-permission-of-a-phone-opens-a-tally.md)
@@ -326,6 +329,9 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-800: phones never vote again after a recovery has undone a task switch](bugs/hang-800-recovery-undoes-a-task-switch.md)
 - [hang-801: partial links of many servers cause one renewal after another](bugs/hang-801-renewals-under-partial-links.md)
 - [hang-820: changing absences starve a server's removal](bugs/hang-820-changing-absences-starve-a-removal.md)
+- [leads-3: deleted blobs counted as redundant](bugs/leads-3-deleted-blobs-count-as-redundant.md)
+- [leads-6: labels and a tally were reported as lost, and became readable 16 s later](bugs/leads-6-lost-before-election.md)
+- [leads-7: the status was null while one server had the only copy of an announced task](bugs/leads-7-announced-file-not-missing.md)
 - [leads-9: a killed backup left the key and the votes in a hidden directory](bugs/leads-9-killed-backup-leaves-key.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
@@ -413,6 +419,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [min-161: after removals and one join, exactly half of the peers finalized](bugs/min-161-join-after-removals.md)
 - [min-162: confirmations stayed on a cell leader that reached no quorum](bugs/min-162-confirmations-on-a-cut-off-leader.md)
 - [min-163: a phone that a round's decision registered was ready before it had confirmed that round](bugs/min-163-new-phone-is-ready-before-it-confirms.md)
+- [operator-2: replacing the servers lost the file of the open task](bugs/operator-2-removal-loses-task-file.md)
 - [operator-17: a peer could not start while a backup was reading its database](bugs/operator-17-start-during-backup.md)
 - [ops-1: revoking a duplicate removed the registered device](bugs/ops-1-revoking-duplicate-removes-other.md)
 - [ops-2: `keys rotate` replaced a link to the operator key](bugs/ops-2-rotation-replaces-link.md)
@@ -459,6 +466,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ops-301: the status showed wrong vote counts](bugs/ops-301-status-showed-wrong-counts.md)
 - [ops-610: a server list could promise a minimum that an earlier order lowers](bugs/ops-610-server-list-ignored-unrecorded-orders.md)
 - [ops-620: the task of a failed command replaced one that was published after it](bugs/ops-620-failed-command-replaces-a-confirmed-task.md)
+- [outside-3: the procedure for a lost volume silently disabled the gateway](bugs/outside-3-restore-disables-gateway.md)
 - [outside-7: a backup succeeded without the blobs that it could not list](bugs/outside-7-backup-omits-unlistable-blobs.md)
 - [outside-12: a stopped peer on a read-only mount could not be backed up](bugs/outside-12-backup-of-read-only-mount.md)
 - [page-1: a stall was called a usual wait](bugs/page-1-stall-called-usual-wait.md)

@@ -68,6 +68,17 @@ def test_rounds_are_exact_while_servers_are_killed_cut_off_and_wiped(tmp_path):
         assert 'gateway_request_seconds_count{route="PUT /v1/vote",status="200"}' in metrics
 
 
+def test_listed_server_that_has_lost_its_gateway_files_says_so(tmp_path):
+    """outside-3."""
+    with create_network(tmp_path, server_count=3, phone_count=1) as network:
+        (network.get_path(2) / "gateway.json").unlink()
+        network.start_servers(network.servers)
+        wait_until(lambda: network.clients[0].get_status().first_missing_round is None)
+
+        assert "tallynet_gateway_signing 0" in network.clients[2].get_metrics()
+        assert network.clients[2].get_status().first_missing_round == 1
+
+
 def enroll_phones(network, signing_directory, count):
     phones, tickets = [], {}
     for number in range(count):

@@ -147,13 +147,13 @@ async def test_torn_copy_counts_as_wiped(peer_path, tmp_path, old_name, is_in_pl
 
 
 @run_async
-async def test_backup_has_the_blobs(peer_path, tmp_path):
-    key = Key(Table.BLOB, 1, b"name")
+async def test_backup_has_every_table(peer_path, tmp_path):
+    rows = {Key(table, 1, b"name"): table.name.encode() for table in Table}
     with open_peer(peer_path) as storage:
-        await write_batch(storage, WriteBatch({key: b"value"}, {}))
+        await write_batch(storage, WriteBatch(rows, {}))
     await asyncio.to_thread(run_command, "peer", "backup", peer_path, tmp_path / "backup")
     with open_peer(tmp_path / "backup") as storage:
-        assert storage.read_row(key) == b"value"
+        assert {key: storage.read_row(key) for key in rows} == rows
 
 
 @run_async

@@ -148,3 +148,20 @@ def test_status_names_the_cause_of_a_round_below_its_participation_target(prepar
     assert peers[4].put_vote(1, generate_vote(0)).status == 200
     record = peers[0].get_resource(f"/v1/rounds/1{WAIT}").parse_json()
     assert record["participants"] == list(range(5))
+
+
+def test_deleted_blobs_are_missing_until_they_are_fetched_again(prepare_network):
+    """leads-3."""
+    _, peers = prepare_network(2)
+    start_peers(peers)
+    for round_number in (1, 2, 3):
+        run_round(peers, round_number)
+    wait_until(lambda: all(peer.get_status()["last_erased_round"] == 3 for peer in peers))
+    wait_for_shares(peers)
+    blob_path = peers[0].path / "state/blobs"
+    file_count = len(list(blob_path.glob("*/*")))
+
+    shutil.rmtree(blob_path)
+
+    wait_for_shares(peers)
+    assert len(list(blob_path.glob("*/*"))) == file_count

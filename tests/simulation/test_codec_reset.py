@@ -85,10 +85,12 @@ def test_rounds_after_a_reset_are_exact_and_readable_after_a_restart(lost_round,
     (reset,) = list_resets(simulation)
     assert (reset.round_number, reset.outcome.cause) == (4, AbortCause.LOST_LABELS)
     lost_labels, lost_tallies = list_lost_rounds(simulation, 0)
-    assert lost_labels == list(range(lost_round, 4))
-    assert not {4, 5} & set(lost_tallies)
+    assert (lost_labels, lost_tallies) == ([], [])  # the votes are intact
+    assert get_status(simulation, 0).first_missing_round <= lost_round
     unrecorded_sums()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
+    for round_number in range(1, 6):
+        read_round(simulation, 0, round_number)
 
 
 @pytest.mark.parametrize("has_new_vectors", [False, True])

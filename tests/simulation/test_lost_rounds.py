@@ -5,7 +5,7 @@ import pytest
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.simulation.redundancy import wait_for_shares
-from tests.simulation.lost_rounds import list_lost_rounds, poll_tally
+from tests.simulation.lost_rounds import destroy_votes, list_lost_rounds, poll_tally
 from tests.simulation.maintenance import (
     replace_disk,
     start_servers_and_phones,
@@ -16,6 +16,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     get_status,
     list_running_peers,
+    read_tally,
     run_round,
     start_network,
     start_peers,
@@ -32,7 +33,9 @@ def destroy_first_labels(simulation, peers):
 
 
 def wait_for_lost_labels(simulation):
-    """Without a sum, from which they would be elected again."""
+    """Without a sum or votes, from which they would be elected again."""
+    destroy_votes(simulation, 1)
+    poll_tally(simulation, 0, 30)  # no fold runs, so only a read finds that the votes are lost
     simulation.wait_until(
         lambda: 15 in list_lost_rounds(simulation)[0], TIMEOUT_SECONDS, "the proof of the loss"
     )
@@ -87,12 +90,12 @@ def test_lost_labels_return_with_a_phone():
     destroy_first_labels(simulation, range(4))
     start_peers(simulation, range(4))
     wait_for_lost_labels(simulation)
-    assert list_lost_rounds(simulation) == (list(range(1, 16)), list(range(2, 17)))
+    assert list_lost_rounds(simulation) == (list(range(1, 16)), list(range(1, 17)))
 
     start_peers(simulation, [4])
 
     def is_restored():
-        return list_lost_rounds(simulation) == ([], [])
+        return list_lost_rounds(simulation) == ([], [1])
 
     simulation.wait_until(is_restored, TIMEOUT_SECONDS, "the return of the labels")
 
@@ -183,3 +186,22 @@ def test_reader_reports_no_loss_of_a_tally_while_a_server_is_silent():
     simulation.stop_peers([4])
 
     assert poll_tally(simulation, 5, 120) == (None, False)
+
+
+@pytest.mark.parametrize("damaged_round", [1, 15, 16])
+def test_nothing_is_lost_while_labels_wait_for_their_rounds_sum(damaged_round, unrecorded_sums):
+    """leads-6."""
+    simulation = start_with_rounds(start_network(3, FIXED_RATES))
+    simulation.stop_peers(range(3))
+    for node in simulation.nodes.values():
+        node.storage.destroy_rows([Key(Table.LABELS, damaged_round)])
+    start_peers(simulation, range(3))
+
+    assert not poll_labels(simulation, 0, damaged_round, 30)
+    assert list_lost_rounds(simulation) == ([], [])
+    assert get_status(simulation, 0).first_missing_round is not None
+
+    unrecorded_sums()
+    assert not poll_labels(simulation, 0, damaged_round, 60)
+    simulation.clients[0].read_labels(damaged_round)
+    read_tally(simulation, 0, damaged_round + 1)

@@ -8,6 +8,7 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.cell_log import CellRequest
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.protocol.messages.tallying import FragmentsReply
+from tallynet.protocol.roles.maintenance.repair_share import DataKind
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
@@ -260,7 +261,9 @@ def test_server_that_fails_for_good_while_it_is_leaving_blocks_the_rounds_that_i
     unrecorded_sums()
 
     repair = simulation.nodes[5].process.peer._repair
-    simulation.wait_until(lambda: repair.blocked_rounds == ([], [1, 2, 3, 4]), 30, "the searches")
+    list_rounds = repair.list_blocked_rounds
+    simulation.wait_until(lambda: list_rounds(*DataKind) == [1, 2, 3, 4], 30, "the searches")
+    assert not list_rounds(DataKind.LABELS)
     simulation.scheduler.advance_time(FIXED_RATES.repair_delay_seconds + TIMEOUT_SECONDS)
     assert 0 in simulation.registered
 

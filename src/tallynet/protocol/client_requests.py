@@ -323,7 +323,6 @@ class ClientRequests:
         rounds = (
             self.find_unrepaired_round(),
             self._repair.silent_servers.find_missing_round(),
-            self._task_files.find_missing_round(),
         )
         return min(filter(None, rounds), default=None)
 

@@ -188,17 +188,6 @@ class Peer:
             history,
             lambda: "" if self._attempt is None else self._attempt.explain_quorum(),
         )
-        self._repair = Repair(
-            environment,
-            detector,
-            disk,
-            history,
-            self._freshness,
-            self._labels,
-            self._height_states,
-            self._blobs,
-            self._heartbeats.find_unreachable_peers,
-        )
         self.task_files = TaskFiles(
             environment,
             detector,
@@ -208,6 +197,18 @@ class Peer:
             gate,
             self._heartbeats.list_parents,
             lambda: self._blobs.window_bytes,
+        )
+        self._repair = Repair(
+            environment,
+            detector,
+            disk,
+            history,
+            self._freshness,
+            self._labels,
+            self._height_states,
+            self._blobs,
+            self.task_files,
+            self._heartbeats.find_unreachable_peers,
         )
         self._forwarder = FreshnessForwarder(environment, detector, random, history)
         self._contacts = ContactSearch(environment, detector, history, contacts)
@@ -353,6 +354,12 @@ class Peer:
         """A handshake has shown that the release of `peer` does not speak the cluster version."""
         self._clock.advance_time(now)
         self.versions.record_too_old_peer(peer)
+
+    def handle_lost_blobs(self, now: float) -> None:
+        """The storage has stopped listing blobs whose files have disappeared."""
+        self._clock.advance_time(now)
+        self._blobs.store.record_damage()
+        self._clock.schedule_check(now)
 
     def handle_write_done(self, now: float) -> None:
         self._clock.advance_time(now)

@@ -55,6 +55,10 @@ FILE_CHECK_INTERVAL_SECONDS = 10.0  # for an idle peer; each commit and status c
 # The roles of an ended attempt are reference cycles of few objects that hold large arrays, so the
 # collector's thresholds, which count objects, let them pile up. The delay lets the labels go first.
 GARBAGE_COLLECTION_DELAY_SECONDS = 0.8
+MISSING_GATEWAY_REASON = (
+    "the server list names this server, but its directory has no gateway.json; restore the "
+    "gateway's files and restart it, or publish a list without it"
+)
 _MAX_TIMER_SECONDS = 3_600.0
 
 
@@ -193,10 +197,13 @@ class Driver(PeerDriver):
 
     def get_status(self) -> Status:
         """A peer that is excluded or cannot write has no connections, so it may be behind."""
+        has_files = self._check_files()
         status = self.requests.get_status()
         self._pace_monitor.record_status(status, time.time())
-        if not self._check_files():
+        if not has_files:
             status = replace(status, first_missing_round=1)
+        elif self._lacks_gateway and status.first_missing_round is None:
+            status = replace(status, first_missing_round=status.last_final_round + 1)
         cause: Cause
         if self._exclusion is not None:
             cause, reason = self._exclusion, EXCLUSION_REASONS[self._exclusion]
@@ -214,6 +221,18 @@ class Driver(PeerDriver):
         missing_round = status.first_missing_round or status.last_final_round + 1
         status = replace(status, state="catching_up", first_missing_round=missing_round)
         return replace(status, progress=progress, cause=cause)
+
+    def explain_signing_refusal(self) -> str | None:
+        """Return why this server signs nothing, "" if it signs, or None if no phone expects it."""
+        if self.peer.gateway is not None:
+            return self.peer.gateway.signer.explain_refusal()
+        return MISSING_GATEWAY_REASON if self._lacks_gateway else None
+
+    @property
+    def _lacks_gateway(self) -> bool:
+        """Whether the phones count on this server, as after a restore without those files."""
+        keyring, index = self.peer.keyring, self.directory.config.member.index
+        return self.peer.gateway is None and keyring.has_phones and index in keyring.listed_servers
 
     def describe_pace(self) -> Pace:
         spans = self.requests.list_round_spans(COMPARED_ROUND_COUNT)
@@ -274,10 +293,13 @@ class Driver(PeerDriver):
             self.storage_error = str(error)
             self.stop(error)
             return False
+        if self._storage.discard_missing_blobs():
+            self._report_event(self.peer.handle_lost_blobs)
         return True
 
     def _watch_files(self) -> None:
         if not self.stopped.done() and self._check_files():
+            self._storage.retry_checkpoint()
             self._contact_writer.save_servers(self.peer.registry)
             self._pace_monitor.record_status(self.requests.get_status(), time.time())
             self._loop.call_later(FILE_CHECK_INTERVAL_SECONDS, self._watch_files)
@@ -472,8 +494,7 @@ class Driver(PeerDriver):
         self._log_conflict()
         if self.admission is not None:
             self.admission.update_body_limit()
-        if self.peer.gateway is not None and self.peer.is_ready:
-            reason = self.peer.gateway.signer.explain_refusal()
+        if self.peer.is_ready and (reason := self.explain_signing_refusal()) is not None:
             if reason not in ("", self._logged_signing_refusal):
                 log_warning("gateway_not_signing", reason=reason)
             self._logged_signing_refusal = reason

@@ -4,7 +4,8 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.duplicate_indices import read_duplicate_indices
 from tallynet.protocol.coordination.peer_services import PeerServices
-from tallynet.protocol.records.handover import HandoverEvidence, merge_ranges
+from tallynet.protocol.records.handover import HandoverEvidence, RoundRanges, merge_ranges
+from tallynet.protocol.roles.maintenance.repair_share import DataKind
 
 
 class HandoverReporter:
@@ -43,15 +44,18 @@ class HandoverReporter:
         if not self._epoch.layout.leaving:  # only the removal of a phone can depend on this peer
             taking_over = own if is_fetching_labels else NO_PEERS
             return HandoverEvidence(lacking_labels, taking_over, duplicate_indices=duplicates)
-        label_rounds, tally_rounds = self._repair.blocked_rounds
         return HandoverEvidence(
             lacking_labels,
             own if self._repair.is_taking_over else NO_PEERS,
-            merge_ranges((number, number) for number in label_rounds),
-            merge_ranges((number, number) for number in tally_rounds),
+            self._merge_blocked_rounds(DataKind.LABELS),
+            self._merge_blocked_rounds(DataKind.TALLIES, DataKind.VOTE_IDS, DataKind.VOTES),
             duplicates,
             lacking_logs=own if self._has_lost_released_log() else NO_PEERS,
+            blocked_task_files=self._merge_blocked_rounds(DataKind.TASK_FILES),
         )
+
+    def _merge_blocked_rounds(self, *kinds: DataKind) -> RoundRanges:
+        return merge_ranges((n, n) for n in self._repair.list_blocked_rounds(*kinds))
 
     def _has_lost_released_log(self) -> bool:
         return any(

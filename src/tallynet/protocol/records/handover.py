@@ -83,6 +83,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True, omit_defaults=True)
     degraded: PeerSet = NO_PEERS  # they ask for a renewal; see unsummed_votes.py
     versions: VersionEvidence | None = None  # None if it is empty, so that it takes no bytes
     task: TaskEvidence | None = None  # None unless a task is announced
+    blocked_task_files: RoundRanges = ()  # the first rounds of their tasks
 
     @property
     def inventory(self) -> Inventory:
@@ -106,6 +107,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True, omit_defaults=True)
             self.degraded | other.degraded,
             (self.versions or NO_VERSIONS) | other.versions if other.versions else self.versions,
             other.task if self.task is None else self.task | other.task,
+            merge_ranges(self.blocked_task_files + other.blocked_task_files),
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:

@@ -126,7 +126,7 @@ class _PeerCollector(Collector):
         driver = self._driver
         status, traffic = collect_peer_status(driver), driver.transport.counters
         abort_count = driver.requests.abort_count
-        disk, gateway = _measure_disk(driver.directory.state_path), driver.peer.gateway
+        disk, refusal = _measure_disk(driver.directory.state_path), driver.explain_signing_refusal()
         gauges = (
             ("connections", "Established peer connections.", driver.transport.count_connections()),
             (
@@ -137,9 +137,7 @@ class _PeerCollector(Collector):
             (
                 "gateway_signing",
                 "1 while this gateway signs certificates for phones.",
-                None
-                if gateway is None or not driver.peer.keyring.has_phones
-                else not gateway.signer.explain_refusal(),
+                None if refusal is None or not driver.peer.keyring.has_phones else not refusal,
             ),
             ("disk_size_bytes", "Size of the file system of the state.", disk[0] if disk else None),
             (

@@ -1,9 +1,8 @@
 """Background work that restores this peer's share of the network's data.
 
-That share is the labels of all final rounds, and the blobs of recorded sums and the vote ids that
-the chain assigns to it. Votes are not repaired, but folded; see unsummed_votes.py. While any of it
-may be missing from the fsynced disk, the status says so, and the removal of a server waits. An
-outbound-only peer has no share. What is proven lost is reported as lost, and is no longer missing.
+`DataKind` lists the parts of that share. While any of it may be missing from the fsynced disk, the
+status says so, and the removal of a server waits. An outbound-only peer has no share. What is
+proven lost is reported as lost, and is no longer missing.
 """
 
 from collections.abc import Callable
@@ -18,12 +17,16 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.history import LabelsRequest
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.repair_labels import LabelRepair
+from tallynet.protocol.roles.maintenance.repair_share import DataKind, Share
 from tallynet.protocol.roles.maintenance.repair_sums import SumRepair
+from tallynet.protocol.roles.maintenance.repair_task_files import TaskFileShare
 from tallynet.protocol.roles.maintenance.repair_vote_ids import VoteIdRepair
+from tallynet.protocol.roles.maintenance.repair_votes import VoteShare
 from tallynet.protocol.roles.maintenance.silent_servers import SilentServers
 from tallynet.protocol.roles.maintenance.unsummed_votes import UnsummedVotes
 from tallynet.protocol.services.blobs.service import BlobService
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.protocol.services.task_files.service import TaskFiles
 
 
 class Repair:
@@ -37,22 +40,39 @@ class Repair:
         labels: LabelStore,
         height_states: HeightStates,
         blobs: BlobService,
+        task_files: TaskFiles,
         find_unreachable_peers: Callable[[], PeerSet],
     ) -> None:
         self._has_share = environment.identity.certificate.is_dialable
         self._history = history
         self._labels = labels
         self._blobs = blobs
-        self._label_repair = LabelRepair(environment, disk, history, labels)
+        self._label_repair = LabelRepair(
+            environment, disk, history, labels, self._find_lost_tallies
+        )
         self._sum_repair = SumRepair(environment, disk, history, blobs)
-        self._vote_id_repair = VoteIdRepair(environment, disk, history, height_states)
-        self._backfills = (self._label_repair, self._sum_repair, self._vote_id_repair)
         self._votes = UnsummedVotes(environment, history, freshness)
         self.silent_servers = SilentServers(
             environment, detector, history, self._votes, find_unreachable_peers
         )
         self._epoch = history.epoch  # as of the last decisions
         self._handover_height = history.height  # no leaving peer stores this or a later one
+
+        def get_handover_height() -> int:
+            return self._handover_height
+
+        shares: dict[DataKind, Share] = {
+            DataKind.LABELS: self._label_repair,
+            DataKind.TALLIES: self._sum_repair,
+            DataKind.VOTE_IDS: VoteIdRepair(
+                environment, disk, history, height_states, get_handover_height
+            ),
+            DataKind.TASK_FILES: TaskFileShare(detector, history, task_files),
+            DataKind.VOTES: VoteShare(
+                history, self._votes, self.silent_servers, self._label_repair, get_handover_height
+            ),
+        }
+        self._shares = {kind: shares[kind] for kind in DataKind if self._has_share}
 
     @property
     def is_renewal_due(self) -> bool:
@@ -62,36 +82,21 @@ class Repair:
     @property
     def is_taking_over(self) -> bool:
         """Whether a leaving peer may have data that this peer, or a recorded sum, still lacks."""
-        if not (self._has_share and self._history.epoch.layout.leaving):
-            return False
-        if (number := self._vote_id_repair.find_missing_round()) is not None and (
-            self._history.list_heights(number).start < self._handover_height
-        ):
-            return True
-        backfills = (self._label_repair, self._sum_repair)
-        return bool(self._list_handover_rounds()) or any(b.find_missing_round() for b in backfills)
-
-    @property
-    def blocked_rounds(self) -> tuple[list[int], list[int]]:
-        """The rounds whose labels, and whose tallies, only a silent peer may still have."""
-        label_rounds = self._label_repair.list_blocked_rounds()
-        rounds = self._vote_id_repair.list_blocked_rounds() + self._sum_repair.list_blocked_rounds()
-        silent = self.silent_servers.peers | self._history.epoch.layout.absent
-        rounds += [
-            number
-            for number in (self._list_handover_rounds() if self._has_share else ())
-            if number - 1 in label_rounds or self._votes.is_blocked(number, silent)
-        ]
-        return label_rounds, sorted(set(rounds))
+        has_leaving_peers = bool(self._history.epoch.layout.leaving)
+        return has_leaving_peers and any(s.needs_leaving_peers() for s in self._shares.values())
 
     @property
     def lost_rounds(self) -> tuple[list[int], list[int]]:
         """The rounds whose labels, and the retained ones whose tallies, no server can supply."""
-        history, label_rounds = self._history, self._list_lost_labels()
-        rounds = history.lost_rounds | self._find_undecodable_rounds()
-        rounds.update(self._sum_repair.list_lost_rounds(), self._blobs.list_lost_rounds())
+        history = self._history
+        rounds = self._find_lost_tallies() | self._label_repair.find_undecodable_rounds()
         retained = range(history.first_retained_round, history.last_final_round + 1)
-        return label_rounds, sorted(number for number in rounds if number in retained)
+        return self._label_repair.list_lost_rounds(), sorted(n for n in rounds if n in retained)
+
+    def list_blocked_rounds(self, *kinds: DataKind) -> list[int]:
+        """Return the rounds of which only a silent peer may still have data of those kinds."""
+        shares = (share for kind, share in self._shares.items() if kind in kinds)
+        return sorted({number for share in shares for number in share.list_blocked_rounds()})
 
     def check_renewal_gate(self) -> bool:
         """A request for a renewal polls the whole fleet, which delays a round that is closing."""
@@ -99,18 +104,15 @@ class Repair:
 
     def find_missing_round(self) -> int | None:
         """Return the first round of which this peer may lack its share, or that awaits a fold."""
-        if not self._has_share:
-            return None
-        rounds = [backfill.find_reported_round() for backfill in self._backfills]
-        rounds += set(self._votes.list_missing_rounds()) - self._find_undecodable_rounds()
+        rounds = (share.find_reported_round() for share in self._shares.values())
         return min(filter(None, rounds), default=None)
 
     def handle_decisions(self) -> None:
         previous, epoch = self._epoch, self._history.epoch
         self._epoch = epoch
         self.silent_servers.handle_decisions()
-        self._vote_id_repair.handle_decisions()
-        self._sum_repair.handle_decisions()
+        for share in self._shares.values():
+            share.handle_decisions()
         # A leaving peer is a holder if no other server is reachable. A skipped height may have had
         # such holders, or no leaving peers.
         known_leaving = previous.layout.leaving - previous.layout.repairers
@@ -118,14 +120,14 @@ class Repair:
             known_leaving = NO_PEERS
         if epoch.layout.leaving - known_leaving:  # it may have found what this peer holds as lost
             self._handover_height = epoch.height
-            for backfill in self._backfills:
-                backfill.restart_searches(includes_lost=True)
+            for share in self._shares.values():
+                share.restart_searches(includes_lost=True)
         if len(epoch.registry.removed) > len(previous.registry.removed):  # its silence has ended
-            for backfill in self._backfills:
-                backfill.restart_searches(includes_lost=False)
+            for share in self._shares.values():
+                share.restart_searches(includes_lost=False)
 
     def handle_labels_request(self, sender: int, request: LabelsRequest) -> None:
-        is_lost = self._label_repair.is_lost(request.round_number)
+        is_lost = self._label_repair.is_irrecoverable(request.round_number)
         if is_lost and not self._history.epoch.is_server(sender):  # as for this peer's client
             self._labels.fetch_labels(request.round_number)
         self._labels.handle_request(sender, request, is_lost)
@@ -133,28 +135,11 @@ class Repair:
     def check_timeouts(self, is_voting: bool) -> None:
         if not self._has_share:
             return
-        for backfill in self._backfills:
-            backfill.check_timeouts()
-        self._votes.check_timeouts()
+        for share in self._shares.values():
+            share.check_timeouts()
         self.silent_servers.check_timeouts(is_voting)
 
-    def _list_lost_labels(self) -> list[int]:
-        if self._has_share:
-            return self._label_repair.list_lost_rounds()
-        return self._labels.list_reported_losses()
-
-    def _find_undecodable_rounds(self) -> set[int]:
-        """Return the final rounds without a sum whose votes are coded against lost labels."""
-        history = self._history
-        return {
-            number
-            for number in (lost_round + 1 for lost_round in self._list_lost_labels())
-            if number <= history.last_final_round
-            and not history.find_reset_height(number, history.height)
-            and not history.find_final_sum(number)
-        }
-
-    def _list_handover_rounds(self) -> set[int]:
-        """Return the rounds with unsummed votes that a leaving peer may hold."""
-        rounds = self._votes.list_rounds_before(self._handover_height)
-        return set(rounds) - self._find_undecodable_rounds()
+    def _find_lost_tallies(self) -> set[int]:
+        """Return the rounds whose sum or votes every server has answered to lack."""
+        rounds = self._history.lost_rounds | self._blobs.list_lost_rounds()
+        return rounds.union(self._sum_repair.list_lost_rounds())

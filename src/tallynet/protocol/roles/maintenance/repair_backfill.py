@@ -4,18 +4,19 @@ A round is *lost* once its absence is proven, and *blocked* while a source is si
 a later round.
 """
 
-from abc import ABC, abstractmethod
+from abc import abstractmethod
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.request import Outcome, classify_failure
 from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
+from tallynet.protocol.roles.maintenance.repair_share import Share
 
 MAX_SCANNED_ROUND_COUNT = 1_000  # in one event
 
 
-class Backfill(ABC):
+class Backfill(Share):
     is_loss_retried = False
 
     def __init__(self, environment: Environment) -> None:
@@ -40,17 +41,11 @@ class Backfill(ABC):
         return number in self._lost and not self._has_round(number)
 
     def find_missing_round(self) -> int | None:
-        """Return the first round that may be neither on the fsynced disk nor lost."""
         unsearched = self._find_unsearched_round()
         rounds = (unsearched, *self.list_blocked_rounds(), *self._list_unsynced_rounds())
         return min(filter(None, rounds), default=None)
 
-    def find_reported_round(self) -> int | None:
-        """Return the missing round that the status names."""
-        return self.find_missing_round()
-
     def restart_searches(self, includes_lost: bool) -> None:
-        """Search the blocked rounds again at once, and count them as missing until then."""
         self._cursor, self._blocked = min([self._cursor, *self._blocked]), {}
         if includes_lost:
             self._cursor, self._lost = min([self._cursor, *self._lost]), {}
@@ -95,7 +90,7 @@ class Backfill(ABC):
     def _is_link_free(self) -> bool:
         return True
 
-    def _end_transfer(self, number: int) -> None:  # noqa: B027
+    def _end_transfer(self, number: int) -> None:
         """Release what the transfer holds, whatever its result."""
 
     def _continue_round(self, number: int, link_seconds: float) -> None:

@@ -15,6 +15,8 @@ from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.roles.maintenance.repair_backfill import Backfill
 from tallynet.protocol.services.blobs.service import MAX_ACTIVE_SEARCH_COUNT, BlobService, ShareKey
 
+VERIFIED_ROWS_PER_STEP, VERIFICATION_INTERVAL_SECONDS = 8, 0.02  # a row has up to 256 KB
+
 _Shares = dict[ShareKey, int | None]  # each with the writer of its blob, if the manifest names one
 
 
@@ -52,11 +54,24 @@ class SumRepair(Backfill):
         self._sums, self._own_indices = sums, indices
 
     def check_timeouts(self) -> None:
-        if self._damage_count != self._blobs.store.damage_count:
-            self._damage_count = self._blobs.store.damage_count
+        store, history = self._blobs.store, self._history
+        if store.is_verifying:
+            rounds = range(history.first_retained_round, history.epoch.round_number + 1)
+            for _ in range(VERIFIED_ROWS_PER_STEP):
+                store.verify_next_row(rounds)
+            self._clock.schedule_check(self._clock.now + VERIFICATION_INTERVAL_SECONDS)
+        if self._damage_count != store.damage_count and not store.is_verifying:
+            self._damage_count = store.damage_count
             for number in self._sums:
                 self._examine_again(number)
         super().check_timeouts()
+
+    def find_missing_round(self) -> int | None:
+        """After damage, any sum may be incomplete until it is examined again."""
+        number = super().find_missing_round()
+        if self._damage_count == self._blobs.store.damage_count:
+            return number
+        return min(self._sums, default=number)
 
     def _get_stop_round(self) -> int:
         return max(self._sums, default=0) + 1

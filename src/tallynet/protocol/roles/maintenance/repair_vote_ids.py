@@ -1,7 +1,7 @@
 """A few servers, the *vote id replicas*, store the vote ids of a summed or expired batch."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
@@ -24,13 +24,19 @@ IDS_PER_STEP = 10_000
 
 class VoteIdRepair(Backfill):
     def __init__(
-        self, environment: Environment, disk: Disk, history: History, height_states: HeightStates
+        self,
+        environment: Environment,
+        disk: Disk,
+        history: History,
+        height_states: HeightStates,
+        get_handover_height: Callable[[], int],
     ) -> None:
         super().__init__(environment)
         self._index = environment.identity.index
         self._disk = disk
         self._history = history
         self._height_states = height_states
+        self._get_handover_height = get_handover_height
         self._unsynced_rounds: list[int] = []
         self._repairers = history.epoch.layout.repairers
         self._sums = dict(history.recorded_sums)
@@ -47,6 +53,10 @@ class VoteIdRepair(Backfill):
         if self._clock.now < self._report_time:
             return min(self.list_blocked_rounds(), default=None)
         return self.find_missing_round()
+
+    def needs_leaving_peers(self) -> bool:
+        number, stop_height = self.find_missing_round(), self._get_handover_height()
+        return number is not None and self._history.list_heights(number).start < stop_height
 
     def check_timeouts(self) -> None:
         super().check_timeouts()
@@ -76,17 +86,23 @@ class VoteIdRepair(Backfill):
         return not self._find_missing_voters(number)
 
     def _fetch_round(self, number: int) -> None:
-        members, id_count = self._history.epoch.registry.members, 0
+        removed, id_count = self._history.epoch.registry.removed, 0
         for store, cells in self._list_missing_cells(number):
-            sets = filter(None, [store.fetch_closed_set(cell) for cell in cells])
-            if added := {v: item for items in sets for v, item in items.items() if v in members}:
-                height = store.epoch.height
-                write_vote_ids(self._disk, height, read_vote_ids(self._disk, height) | added)
+            sets = [store.fetch_closed_set(cell) or store.get_partial_set(cell) for cell in cells]
+            height = store.epoch.height
+            stored = read_vote_ids(self._disk, height) if any(sets) else {}
+            ids = (item for items in sets for item in items.items())
+            if added := {v: item for v, item in ids if v not in removed and v not in stored}:
+                write_vote_ids(self._disk, height, stored | added)
                 self._unsynced_rounds.append(number)
                 self._disk.call_after_sync(lambda: self._unsynced_rounds.remove(number))
                 self._clock.schedule_check(self._clock.now)
                 if (id_count := id_count + len(added)) >= IDS_PER_STEP:
                     return
+
+    def _end_transfer(self, number: int) -> None:
+        """Keep the ids that a failed search has found."""
+        self._fetch_round(number)
 
     def _get_silent_sources(self, number: int) -> PeerSet | None:
         silent = NO_PEERS
@@ -112,7 +128,7 @@ class VoteIdRepair(Backfill):
 
     def _find_missing_voters(self, number: int) -> dict[int, PeerSet]:
         """Return them by the height of their batch."""
-        history, registered = self._history, self._history.epoch.registry.indices
+        history, registry = self._history, self._history.epoch.registry
         missing = {}
         is_expired = number < history.first_retained_round
         if not (is_expired or number in self._sums):
@@ -122,7 +138,7 @@ class VoteIdRepair(Backfill):
         ledger = history.get_ledger(number)
         if number not in self._complete_heights:
             self._complete_heights = dict([*self._complete_heights.items()][-2:]) | {number: set()}
-        complete = self._complete_heights[number]
+        complete, kept = self._complete_heights[number], registry.indices | registry.expired
         batches = ledger.summed_batches + (ledger.batches if is_expired else ())
         batches = tuple(batch for batch in batches if not batch.is_recovered)
         for batch in batches:
@@ -131,7 +147,7 @@ class VoteIdRepair(Backfill):
             ):
                 stored = read_vote_ids(self._disk, batch.height)
                 if len(stored) < len(batch.voters) and (
-                    voters := (batch.voters & registered) - PeerSet.from_indices(stored)
+                    voters := (batch.voters & kept) - PeerSet.from_indices(stored)
                 ):
                     missing[batch.height] = voters
                 else:

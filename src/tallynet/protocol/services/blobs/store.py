@@ -18,6 +18,7 @@ class BlobStore:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
         self.damage_count = 0  # of the rows that this process has found to be damaged
+        self._suspect_round_count: int | None = 0  # to verify without a pause; None means all
         self._verified_round = 0
         self._unverified_keys: list[Key] = []  # of that round
         # By round, the least recently used first, then by blob hash.
@@ -52,9 +53,24 @@ class BlobStore:
                 break
         return dict(list(fragments.items())[:DATA_FRAGMENT_COUNT])
 
+    def record_damage(self) -> None:
+        """One damaged row suggests more, so all are verified once."""
+        self.damage_count += 1
+        self._cached_indices.clear()
+        if not self.is_verifying:
+            self._suspect_round_count, self._unverified_keys = None, []
+
+    @property
+    def is_verifying(self) -> bool:
+        """Whether `verify_next_row` has yet to read some row since damage was found."""
+        return self._suspect_round_count != 0
+
     def verify_next_row(self, rounds: range) -> None:
         """Read one row, so that repeated calls find any damage in `rounds`."""
+        if self._suspect_round_count is None:
+            self._suspect_round_count = len(rounds) + 1  # the last one ends the verification
         if not self._unverified_keys and rounds:
+            self._suspect_round_count = max(0, self._suspect_round_count - 1)
             number = self._verified_round = rounds[
                 (self._verified_round + 1 - rounds.start) % len(rounds)
             ]
@@ -81,6 +97,5 @@ class BlobStore:
         """`key` is listed. The storage stops listing a row that it finds to be damaged."""
         row = self._disk.read_row(key)
         if row is None and key.name not in self._disk.list_names(Table.BLOB, key.number):
-            self.damage_count += 1
-            self._cached_indices.pop(key.number, None)
+            self.record_damage()
         return row

@@ -354,6 +354,8 @@ class RemovalPolicy:
             losses.append("any copy of the labels that no server has")
         if evidence.blocked_tallies:
             losses.append(f"the tallies of {format_ranges(evidence.blocked_tallies)}")
+        if evidence.blocked_task_files:
+            losses.append(f"the task's file of {format_ranges(evidence.blocked_task_files)}")
         if self._may_lose_votes(pending, fleet):
             losses.append(f"any votes that they hold for the open round {self._epoch.round_number}")
         return losses

@@ -72,6 +72,8 @@ class VoteStore:
         self._on_change: Callable[[], None] = lambda: None
         self._history = history
         self._closed_sets: dict[int, Admissions | None] = {}  # None: the disk has none
+        # By cell: the ids in the archives that lack some phones, as release 0.3.0 has copied them.
+        self._partial_sets: dict[int, Admissions] = {}
         self._fetches = Fetches()
         self._connections = connections
         self._collected_ids = collected_ids  # by (height, cell index)
@@ -190,6 +192,7 @@ class VoteStore:
         if cell_index not in self._closed_sets and cell_index < len(self.epoch.layout.cells):
             closed_set = self._read_closed_set(cell_index)
             if closed_set is not None and self._contradicts_decision(cell_index, closed_set):
+                self._add_partial_set(cell_index, closed_set)
                 closed_set = None
             self._closed_sets[cell_index] = closed_set
         return self._closed_sets.get(cell_index)
@@ -204,10 +207,18 @@ class VoteStore:
             self._on_change()
 
     def fetch_closed_set(self, cell: Cell) -> Admissions | None:
-        """Return the closed set of `cell`, or start fetching it and return None."""
+        """Return the closed set of `cell`, or start fetching it and return None.
+
+        If no source has all archived ids, return those that some have.
+        """
         if (closed_set := self.get_closed_set(cell.index)) is None:
             self._fetches.demand_value(cell.index, lambda: self._create_fetch(cell))
+            if self.get_partial_set(cell) and self.has_search_ended(cell):
+                return self.get_partial_set(cell)
         return closed_set
+
+    def get_partial_set(self, cell: Cell) -> Admissions:
+        return self._partial_sets.get(cell.index, {}) if self._is_archived else {}
 
     def get_silent_sources(self, cell: Cell) -> PeerSet | None:
         """Return the sources of the closed set that have not answered, if its search has failed.
@@ -314,6 +325,8 @@ class VoteStore:
         own_cell = self.epoch.layout.get_cell(self._environment.identity.index)
         if closed_set is None and self._is_retained and own_cell and own_cell.index == cell_index:
             own_id = read_own_vote_id(self._disk, self.epoch.round_number, self.epoch.height)
+        if closed_set is None and self._is_archived:
+            closed_set = self._partial_sets.get(cell_index)
         heights = (self._history.height, self.epoch.height)
         self._outbox.send_message(sender, ClosedSetReply(*heights, cell_index, closed_set, own_id))
 
@@ -323,6 +336,7 @@ class VoteStore:
         if reply.closed_set is None or self._contradicts_decision(
             reply.cell_index, reply.closed_set
         ):
+            self._add_partial_set(reply.cell_index, reply.closed_set or {})
             if (collector := self._collectors.get(reply.cell_index)) is not None:
                 collector.add_reply(sender, reply.own_vote_id)
             fetch.handle_refusal(sender)
@@ -450,9 +464,19 @@ class VoteStore:
             return False
         # The ids of removed voters are not archived, which voids the checksum.
         counted = batch.voters & self.epoch.layout.cells[cell_index].voters
-        registered = counted & self._history.epoch.registry.indices
+        registry = self._history.epoch.registry
+        registered = counted & (registry.indices | registry.expired)
         voters = PeerSet.from_indices(closed_set)
         return not (self._is_archived and registered <= voters <= counted and voters != counted)
+
+    def _add_partial_set(self, cell_index: int, vote_ids: Admissions) -> None:
+        """`vote_ids` contradict the decision. Keep them if the reason is that they lack phones."""
+        if not (vote_ids and self._is_archived and (batch := self.custody.read_batch())):
+            return
+        counted = batch.voters & self.epoch.layout.cells[cell_index].voters
+        voters = PeerSet.from_indices(vote_ids)
+        if counted & self._history.epoch.registry.acceptors <= voters <= counted != voters:
+            self._partial_sets[cell_index] = self._partial_sets.get(cell_index, {}) | vote_ids
 
     def _build_key(self, cell_index: int) -> Key:
         return Key(Table.CLOSED_SET, self.epoch.height, cell_index.to_bytes(8))

@@ -4,6 +4,7 @@ import math
 from collections import deque
 from collections.abc import Callable
 
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.task_files import MAX_PART_BYTES, TaskFileRequest
@@ -18,13 +19,14 @@ class Download:
         environment: Environment,
         detector: FailureDetector,
         file: TaskFile,
-        select_sources: Callable[[], list[int]],
+        select_sources: Callable[[TaskFile], list[int]],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._detector = detector
         self.file = file
+        self.deniers = NO_PEERS  # the sources that have answered that they lack the file
         self._select_sources = select_sources
         self._sources: deque[int] = deque()  # of this pass; the first one is asked
         self._reply_deadline: float | None = None  # None while no request is outstanding
@@ -38,7 +40,7 @@ class Download:
                 return False
             self.end_request(has_part=False)
         if not self._sources and self._clock.check_deadline(self._pass_time):
-            self._sources.extend(self._select_sources())
+            self._sources.extend(self._select_sources(self.file))
             self._pass_time = self._clock.now + self._pause_seconds
             self._pause_seconds = min(2 * self._pause_seconds, max_pause_seconds)
             self._clock.schedule_check(self._pass_time)
@@ -55,6 +57,11 @@ class Download:
     def is_awaited(self, peer: int) -> bool:
         return self._reply_deadline is not None and peer == self._sources[0]
 
+    def handle_reply(self, has_part: bool) -> None:
+        source = PeerSet.from_indices([self._sources[0]])
+        self.deniers = self.deniers - source if has_part else self.deniers | source
+        self.end_request(has_part)
+
     def end_request(self, has_part: bool) -> None:
         self._reply_deadline = None
         if has_part:
@@ -63,6 +70,7 @@ class Download:
             self._sources.popleft()
 
     def add_source(self, peer: int) -> None:
+        self.deniers -= PeerSet.from_indices([peer])
         if peer not in self._sources:
             self._sources.append(peer)
 

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.transfer_gate import TransferGate
 from tallynet.protocol.environment.detector import FailureDetector
@@ -77,13 +78,16 @@ class TaskFiles:
         is_server = self._history.epoch.is_server(self._index)
         return self._history.keyring.settings.list_task_files(includes_past=is_server)
 
-    def find_missing_round(self) -> int | None:
-        """Return the first round of a task whose file this server should have, and lacks."""
-        if not self._history.epoch.is_server(self._index):
-            return None
-        files = self._history.keyring.settings.first_rounds_by_file.items()
-        rounds = (number for file, number in files if not self.store.get_size(file.file_digest))
-        return min(rounds, default=None)
+    def list_leaving_sources(self, file: TaskFile) -> list[int]:
+        """Return the leaving servers that have not answered that they lack `file`."""
+        download, epoch = self._downloads.get(file.file_digest), self._history.epoch
+        deniers = NO_PEERS if download is None else download.deniers
+        leaving = epoch.layout.leaving if epoch.is_server(self._index) else NO_PEERS
+        return [peer for peer in leaving - deniers if peer != self._index]
+
+    def restart_downloads(self) -> None:
+        """Forget their pauses and denials. Each continues at its offset."""
+        self._downloads = {}
 
     def check_timeouts(self, is_ready: bool) -> None:
         settings = self._history.keyring.settings
@@ -110,17 +114,19 @@ class TaskFiles:
         urgent_files, timing = settings.list_task_files(includes_past=False), self._timing
         for file_digest, download in self._downloads.items():
             offset = self.store.get_offset(file_digest, download.file.file_size)
-            is_urgent = download.file in urgent_files
+            is_urgent = download.file in urgent_files or self.list_leaving_sources(download.file)
             limit = timing.reminder_interval_seconds if is_urgent else timing.repair_delay_seconds
             is_due = offset < download.file.file_size and download.check_request(limit)
             if is_due and self._gate.check_gate():
                 download.send_request(self._history.height, offset, self._get_window_bytes())
 
-    def _select_sources(self) -> list[int]:
+    def _select_sources(self, file: TaskFile) -> list[int]:
+        """The removal of a server waits until the others have its files, or its denial."""
         servers = [peer for peer in self._history.epoch.registry.servers if peer != self._index]
         reachable = [peer for peer in servers if peer in self._history.epoch.layout.reachable]
         sample = self._random.sample(reachable or servers, min(1, len(servers)))
-        return list(dict.fromkeys([*self._list_parents()[:1], *sample]))
+        leaving = self.list_leaving_sources(file)
+        return list(dict.fromkeys([*self._list_parents()[:1], *sample, *leaving]))
 
     def _offer_to_parent(self, file_digest: bytes) -> None:
         is_source = self._history.epoch.is_server(self._index) and self.store.get_size(file_digest)
@@ -150,7 +156,7 @@ class TaskFiles:
     def _handle_part(self, sender: int, part: TaskFilePart) -> None:
         if (download := self._downloads.get(part.file_digest)) and download.is_awaited(sender):
             self.store.add_part(part.file_digest, download.file.file_size, part.offset, part.data)
-            download.end_request(has_part=bool(part.data))
+            download.handle_reply(has_part=bool(part.data))
             self._disk.call_after_sync(lambda: self._clock.schedule_check(self._clock.now))
 
     def _handle_offer(self, sender: int, offer: TaskFileOffer) -> None:

@@ -38,6 +38,10 @@ class TaskFileStore:
         self._entries = {} if row is None else decode_value(row, dict[bytes, _Entry])
         self._tails: dict[bytes, bytes] = {}
         self._hashes: dict[bytes, tuple[int, hashlib._Hash]] = {}  # with the rows that it covers
+        for file_digest, entry in list(self._entries.items()):  # a salvage can have lost rows
+            keys = (_build_key(file_digest, index) for index in range(entry.row_count))
+            if not all(key.name in disk.list_names(key.table, key.number) for key in keys):
+                self._delete_file(file_digest)
 
     def is_begun(self, file_digest: bytes) -> bool:
         return file_digest in self._entries
@@ -46,6 +50,11 @@ class TaskFileStore:
         """Return None unless the file is complete and verified."""
         entry = self._entries.get(file_digest)
         return entry.size if entry is not None and entry.is_verified else None
+
+    def is_durable(self, file_digest: bytes) -> bool:
+        """Return whether the file is verified, and no row of any file waits for its fsync."""
+        is_verified = self.get_size(file_digest) is not None
+        return is_verified and not any(self._disk.list_unsynced_numbers(Table.TASK_FILE))
 
     def get_offset(self, file_digest: bytes, size: int) -> int:
         """Return where the next part begins. That is `size` from the verification on."""
