@@ -308,9 +308,10 @@ class Client:
         body = msgspec.json.encode(MembershipRequest([], list(orders)))
         self._send_request("POST", "/v1/membership", {}, body)
 
-    def prepare_recovery(self, timeout: float = 60.0) -> None:
+    def prepare_recovery(self, timeout: float = 60.0) -> RecoveryResult:
         """Return once the peer has the decisions of every running peer that it has heard."""
-        self._send_request("POST", "/v1/recovery/fetch", {"timeout": timeout}, b"")
+        _, content = self._send_request("POST", "/v1/recovery/fetch", {"timeout": timeout}, b"")
+        return self._parse_response(content, msgspec.json.Decoder(RecoveryResult).decode)
 
     def submit_phones(self, batch: PhoneBatch, timeout: float = 60.0) -> RegisteredPhones | None:
         """Return None if no decision has registered the signed batch within `timeout`."""

@@ -7,7 +7,7 @@ import click
 from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE, PORT, SECONDS
 from tallynet.cli.signing import check_output_path, decision_timeout_option, print_wait_notice
 from tallynet.client import Client
-from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority, read_tls_root
+from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, read_tls_root
 from tallynet.cluster.gateways import (
     REQUEST_NAME,
     GatewayRequest,
@@ -16,7 +16,7 @@ from tallynet.cluster.gateways import (
 )
 from tallynet.cluster.key_file import read_key_file
 from tallynet.cluster.manifest import PEERS_NAME, load_cluster
-from tallynet.cluster.server_lists import sign_server_list, submit_server_list
+from tallynet.cluster.server_lists import load_authority, sign_server_list, submit_server_list
 from tallynet.cluster.signer import open_signer
 from tallynet.cluster.tickets import DEFAULT_BATCH_TIMEOUT_SECONDS, import_phones, issue_tickets
 from tallynet.formatting import format_count, format_peers
@@ -58,8 +58,8 @@ def initialize_gateways(directory: Path) -> None:
     A network of release 0.2.0 or earlier needs it for its phones, and then `gateway publish`.
     """
     cluster = load_cluster(directory)
-    with open_signer(directory):
-        indices = enable_cluster_gateways(cluster, GatewayAuthority(directory))
+    with open_signer(directory) as signer:
+        indices = enable_cluster_gateways(cluster, load_authority(directory, signer.keyring))
     click.echo(
         f"New gateways: {format_peers(indices) if indices else 'none'}. Start or restart them, "
         f"then run `tallynet gateway publish`. Keep {directory / AUTHORITY_KEY_NAME} like the "
@@ -75,8 +75,8 @@ def certify_gateway(directory: Path, request_path: Path, output: Path) -> None:
     """Issue the TLS certificate of a gateway's REQUEST."""
     check_output_path(directory, output)
     request = read_document(request_path, GatewayRequest)
-    with open_signer(directory):
-        certificate = request.issue_certificate(GatewayAuthority(directory))
+    with open_signer(directory) as signer:
+        certificate = request.issue_certificate(load_authority(directory, signer.keyring))
     replace_file(output, certificate, PUBLIC_FILE_MODE)
     click.echo(f"Wrote {output}. Peer {request.server.index} reads it as {TLS_CERTIFICATE_NAME}.")
 

@@ -1,5 +1,6 @@
 """`tallynet cluster recover`."""
 
+from collections.abc import Collection
 from pathlib import Path
 
 import click
@@ -16,9 +17,10 @@ from tallynet.cluster.recovery import (
     record_applied_removals,
     recover_network,
     repeat_reverted_removals,
+    require_key_orders,
     select_unremoved_peers,
 )
-from tallynet.cluster.server_lists import publish_recovery
+from tallynet.cluster.server_lists import OptionalListError, publish_recovery
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
@@ -72,26 +74,27 @@ def recover_without_quorum(
             f"and members that no remaining peer has are reverted.{removal} To accept that, add "
             f"--after-round {last_round}"
         )
-    has_advanced = recover_network(directory, client, lost_peers, timeout)
-    if lost_peers and not has_advanced and select_unremoved_peers(client, set(lost_peers)):
+    ended_heights = recover_network(directory, client, lost_peers, timeout)
+    # Even a proposal that the survivors have adopted can differ from one that lost peers chose.
+    ballot_heights = client.prepare_recovery(timeout).ballot_heights
+    unremoved = select_unremoved_peers(client, set(lost_peers)) if lost_peers else set()
+    if removed := set(lost_peers) - unremoved:
+        _record_lost_peers(directory, removed)
+    status = wait_for_status(client, lambda status: status.state == "ready", timeout)
+    if not unremoved:
+        click.echo(_describe_outcome(client, status, ended_heights))
+    heights = ended_heights if ballot_heights is None else ballot_heights
+    is_published = _publish_list(directory, client, heights, timeout)
+    require_key_orders(directory, client)
+    if unremoved and (ended_heights or is_published):  # an adopted proposal has no removals
+        raise OperatorError(
+            f"the network has a quorum again, but has not removed {format_peers(unremoved)}; "
+            "finish with `tallynet membership revoke --confirm-loss` and `membership submit`"
+        )
+    if unremoved:
         raise OperatorError(
             "nothing was changed, since the network has a quorum; remove peers with "
             "`tallynet membership revoke`"
-        )
-    if lost_peers:
-        _record_lost_peers(directory, set(lost_peers))
-    status = wait_for_status(client, lambda status: status.state == "ready", timeout)
-    if not has_advanced:
-        click.echo("The network has a quorum, and needs no recovery.")
-    elif status.state != "ready" or has_recovery_decision(client, first_status.undecided_height):
-        click.echo(
-            f"The network continues after round {status.last_final_round}."
-            f"{_describe_unconfirmed_round(status)}"
-        )
-    else:
-        click.echo(
-            "The network has a quorum. The peers have decided a proposal of their own, and this "
-            "command has aborted nothing."
         )
     if missing := repeat_reverted_removals(directory, client, timeout):
         click.echo(
@@ -99,10 +102,37 @@ def recover_without_quorum(
             "the network had accepted it, repeat `tallynet membership revoke` and `submit`.",
             err=True,
         )
-    # Even a proposal that the survivors have adopted can differ from one that lost peers chose.
-    open_round = last_round + 1 + bool(first_status.unconfirmed_decision_count)
-    if first_round := publish_recovery(directory, client, open_round * has_advanced, timeout):
-        click.echo(f"A new server list has phones discard their results from round {first_round}.")
+
+
+def _describe_outcome(client: Client, status: Status, ended_heights: range) -> str:
+    if not ended_heights:
+        return "The network has a quorum, and needs no recovery."
+    if status.state != "ready" or has_recovery_decision(client, ended_heights.start):
+        return (
+            f"The network continues after round {status.last_final_round}."
+            f"{_describe_unconfirmed_round(status)}"
+        )
+    return (
+        "The network has a quorum. The peers have decided a proposal of their own, and this "
+        "command has aborted nothing."
+    )
+
+
+def _publish_list(
+    directory: Path, client: Client, ballot_heights: Collection[int], timeout_seconds: float
+) -> bool:
+    """Return whether this or an interrupted recovery has needed a server list, and has it now."""
+    try:
+        published = publish_recovery(directory, client, ballot_heights, timeout_seconds)
+    except OptionalListError as error:
+        click.echo(f"Warning: no phone is known, and {error}", err=True)
+        return False
+    if published is not None:
+        click.echo(
+            "A new server list has phones discard their results from round "
+            f"{published.content.first_replaced_round}. It has {format_peers(published.servers)}."
+        )
+    return published is not None
 
 
 def _describe_unconfirmed_round(status: Status) -> str:

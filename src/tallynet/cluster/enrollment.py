@@ -12,7 +12,7 @@ from tallynet.cluster.creation import build_member, build_peer_config
 from tallynet.cluster.roster import RosterEntry
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member
-from tallynet.protocol.records.key_order import KeyOrders
+from tallynet.protocol.records.key_order import KeyOrder, KeyOrders
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.runtime.directory import (
     CONFIG_NAME,
@@ -58,7 +58,7 @@ class Certificates(Struct, frozen=True, dict=True):
     stored_genesis: bytes | dict[str, Any] = field(name="genesis")
     members: list[Member]
     contacts: list[Member]  # every certificate that can be dialled and is not revoked
-    key_orders: KeyOrders = ()  # they name the keys that have signed those
+    key_orders: tuple[KeyOrder, ...] = ()  # they name the keys that have signed those
 
     def __post_init__(self) -> None:
         self.genesis  # noqa: B018 - an invalid genesis fails the decoding, which names the file

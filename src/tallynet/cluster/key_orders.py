@@ -73,8 +73,6 @@ def append_order(signer: Signer, order: KeyOrder) -> list[KeyOrder]:
 
     The sequence is the time, so that it also exceeds those that a restored ledger has lost.
     """
-    if len(signer.keyring.orders) >= MAX_ORDER_COUNT:
-        raise OperatorError(f"a network can have only {MAX_ORDER_COUNT:,} key orders")
     sequence = max(signer.keyring.sequence + 1, int(time.time()))
     signer.ledger.pending_orders.append(
         signed := signer.sign_change(replace(order, sequence=sequence))
@@ -85,8 +83,10 @@ def append_order(signer: Signer, order: KeyOrder) -> list[KeyOrder]:
 def submit_orders(client: Client, orders: Sequence[KeyOrder], timeout_seconds: float) -> None:
     """Return once a decision has recorded the last of `orders`."""
     deadline = time.monotonic() + timeout_seconds
-    send_orders(client, orders)
+    sent_sequence = send_orders(client, orders)
     while (status := client.get_status()).key_sequence < orders[-1].sequence:
+        if status.key_sequence >= sent_sequence:
+            sent_sequence = send_orders(client, orders)
         if time.monotonic() >= deadline:
             message = (
                 f"no decision has applied the orders after {timeout_seconds:g} s; "
@@ -97,10 +97,17 @@ def submit_orders(client: Client, orders: Sequence[KeyOrder], timeout_seconds: f
     send_orders(client, orders)  # fails if another order has overtaken these
 
 
-def send_orders(client: Client, orders: Sequence[KeyOrder]) -> None:
-    """A repeated call succeeds."""
+def send_orders(client: Client, orders: Sequence[KeyOrder]) -> int:
+    """Send as many as one message holds, and return the last sequence. A repetition succeeds."""
+    selected = select_next_orders(orders, client.get_status().key_sequence) or orders[-1:]
     try:
-        client.submit_key_orders(orders)
+        client.submit_key_orders(selected)
     except ApiError as error:
         if error.code != "replayed_order":
             raise
+    return selected[-1].sequence
+
+
+def select_next_orders(orders: Sequence[KeyOrder], recorded_sequence: int) -> list[KeyOrder]:
+    """Return those after `recorded_sequence` that fit into one message or decision."""
+    return [order for order in orders if order.sequence > recorded_sequence][:MAX_ORDER_COUNT]

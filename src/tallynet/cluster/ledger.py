@@ -37,6 +37,9 @@ class Ledger(Struct):
     # A decision had accepted or applied their removal, and none since the last `reset_chain` has.
     reverted_removal_indices: set[int] = set()
     phone_cohorts: set[str] = set()  # of the `PhoneLedger`
+    # The options of the removals in any merged decision, which a recovery repeats with them.
+    confirmed_loss_indices: set[int] = set()
+    single_server_indices: set[int] = set()
 
     @property
     def decided_removal_indices(self) -> set[int]:
@@ -59,6 +62,11 @@ class Ledger(Struct):
         decided_indices = applied_indices | {r.index for r in decision.accepted_removals}
         self.removed_indices |= decided_indices
         self.reverted_removal_indices -= decided_indices
+        for removal in (*decision.removals, *decision.accepted_removals):
+            if removal.is_loss_confirmed or decision.is_recovery:
+                self.confirmed_loss_indices.add(removal.index)
+            if removal.allows_single_server or decision.is_recovery:
+                self.single_server_indices.add(removal.index)
         accepted = (*self.accepted_removals, *decision.accepted_removals)
         self.accepted_removals = [r for r in accepted if r.index not in applied_indices]
         self.applied_orders += decision.key_orders

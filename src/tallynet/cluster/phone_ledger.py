@@ -19,6 +19,7 @@ CREATE TABLE IF NOT EXISTS phones (
     voter INTEGER PRIMARY KEY, public_key BLOB NOT NULL, cohort TEXT NOT NULL
 );
 CREATE INDEX IF NOT EXISTS phones_by_key ON phones (public_key);
+CREATE TABLE IF NOT EXISTS merged (id INTEGER PRIMARY KEY, decision_hash BLOB NOT NULL);
 """
 
 
@@ -58,6 +59,16 @@ class PhoneLedger:
 
     def delete_phone(self, index: int) -> None:
         self._connect().execute("DELETE FROM phones WHERE voter = ?", (index,))
+
+    def read_merged_hash(self) -> bytes:
+        """Return that of the last decision whose phones the file has, or no bytes."""
+        if self._connection is None and not self._path.exists():
+            return b""
+        row = self._connect().execute("SELECT decision_hash FROM merged").fetchone()
+        return bytes(row[0]) if row else b""
+
+    def write_merged_hash(self, decision_hash: bytes) -> None:
+        self._connect().execute("INSERT OR REPLACE INTO merged VALUES (0, ?)", (decision_hash,))
 
     def commit_changes(self) -> None:
         if self._connection is not None:

@@ -2,10 +2,12 @@
 
 import time
 from collections.abc import Iterable
+from itertools import groupby
 from pathlib import Path
 
 from tallynet.client import ApiError, Client
 from tallynet.cluster.decisions import RemovalReader, iterate_decisions
+from tallynet.cluster.key_orders import select_next_orders
 from tallynet.cluster.ledger import read_ledger, write_ledger
 from tallynet.cluster.removals import submit_batch
 from tallynet.cluster.signer import sign_as_operator
@@ -13,7 +15,6 @@ from tallynet.cluster.signing import sign_removals
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.protocol.genesis import Removal
-from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.runtime.api.bodies import RecoveryRequest
@@ -23,8 +24,8 @@ from tallynet.runtime.files import lock_directory
 
 def recover_network(
     directory: Path, client: Client, lost_peers: Iterable[int], timeout_seconds: float
-) -> bool:
-    """Return once the network has a quorum: False if it had one at the height that it was at.
+) -> range:
+    """Return once the network has a quorum, with the heights that have ended meanwhile.
 
     It takes further orders if the peers adopt an earlier proposal.
     """
@@ -33,21 +34,18 @@ def recover_network(
     if status.genesis_digest != keyring.genesis_digest.hex():
         raise OperatorError(f"the peer at {client.api_url} belongs to another network")
     removals = [sign_as_operator(directory, Removal(index)) for index in indices]
-    key_orders = list(read_ledger(directory).build_keyring(keyring).orders)
+    key_orders = read_ledger(directory).build_keyring(keyring).orders
     height = status.undecided_height
     while True:
         order = sign_as_operator(directory, RecoveryOrder(height, status.peer, indices))
+        next_orders = select_next_orders(key_orders, client.get_status().key_sequence)
         try:
-            request = RecoveryRequest(order, removals, key_orders)
+            request = RecoveryRequest(order, removals, next_orders)
             height = client.submit_recovery(request, max(0, deadline - time.monotonic()))
         except ApiError as error:
             if error.code == "has_quorum":
-                break
+                return range(status.undecided_height, height)
             raise OperatorError(f"the recovery has not finished: {error.message}") from error
-    _require_key_orders(client, key_orders)
-    if has_advanced := height > status.undecided_height:
-        _require_removals(client, set(indices))
-    return has_advanced
 
 
 def has_recovery_decision(client: Client, first_height: int) -> bool:
@@ -66,6 +64,8 @@ def record_applied_removals(directory: Path, indices: set[int]) -> None:
         ledger = read_ledger(directory)
         ledger.removed_indices |= indices
         ledger.applied_removal_indices |= indices
+        ledger.confirmed_loss_indices |= indices
+        ledger.single_server_indices |= indices
         write_ledger(directory, ledger)
 
 
@@ -75,6 +75,10 @@ def repeat_reverted_removals(directory: Path, client: Client, timeout_seconds: f
     They take the usual path, since restored disks can lack what a server had handed over. Return
     the other peers whose signed removal the chain lacks: the network may have refused it.
     """
+
+    def get_options(index: int) -> tuple[bool, bool]:
+        return index in ledger.confirmed_loss_indices, index in ledger.single_server_indices
+
     ledger = read_ledger(directory)
     if not ledger.removed_indices:
         return set()
@@ -82,7 +86,17 @@ def repeat_reverted_removals(directory: Path, client: Client, timeout_seconds: f
     missing = ledger.removed_indices.difference(listing.removed, listing.leaving)
     if reverted := missing & ledger.decided_removal_indices:
         try:
-            removals = sign_removals(directory, sorted(reverted), force=True)
+            removals = []
+            for (is_confirmed, allows_single), group in groupby(
+                sorted(reverted, key=get_options), get_options
+            ):
+                removals += sign_removals(
+                    directory,
+                    list(group),
+                    force=True,
+                    is_loss_confirmed=is_confirmed,
+                    allows_single_server=allows_single,
+                )
             submit_batch(client, removals, listing, timeout_seconds)
         except (OperatorError, OSError) as error:
             raise OperatorError(
@@ -92,21 +106,12 @@ def repeat_reverted_removals(directory: Path, client: Client, timeout_seconds: f
     return missing - reverted
 
 
-def _require_key_orders(client: Client, key_orders: list[KeyOrder]) -> None:
+def require_key_orders(directory: Path, client: Client) -> None:
     """An adopted proposal, which lacks them, can restore the quorum, also in an earlier call."""
+    first_keyring = Keyring.from_genesis(read_genesis(directory))
+    key_orders = read_ledger(directory).build_keyring(first_keyring).orders
     if key_orders and client.get_status().key_sequence < key_orders[-1].sequence:
         raise OperatorError(
             "the network has a quorum, but lacks key orders of the ledger; finish with "
             "`tallynet keys list --output` and `keys submit`, then repeat this command"
-        )
-
-
-def _require_removals(client: Client, lost_peers: set[int]) -> None:
-    """A decision without the removals, such as an adopted proposal, can restore the quorum."""
-    if not lost_peers:
-        return
-    if registered := select_unremoved_peers(client, lost_peers):
-        raise OperatorError(
-            f"the network has a quorum again, but has not removed {format_peers(registered)}; "
-            "finish with `tallynet membership revoke --confirm-loss` and `membership submit`"
         )

@@ -6,7 +6,7 @@ from tallynet.client import ApiError, Client
 from tallynet.cluster.key_orders import append_order, send_orders, submit_orders
 from tallynet.cluster.ledger import read_ledger, write_ledger
 from tallynet.cluster.server_lists import read_network_keyring, save_server_list, sign_server_list
-from tallynet.cluster.signer import open_signer
+from tallynet.cluster.signer import Signer, open_signer
 from tallynet.errors import OperatorError
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.settings_history import (
@@ -15,6 +15,7 @@ from tallynet.protocol.records.settings_history import (
     SettingChanges,
     apply_changes,
     build_settings_order,
+    decode_changes,
 )
 from tallynet.runtime.files import lock_directory
 
@@ -29,16 +30,26 @@ def order_settings(
     """Return once a decision has recorded the order. A later `Final` applies or refuses it."""
     list_order = _sign_needed_list(directory, client, changes)
     with open_signer(directory, client) as signer:
-        orders = append_order(signer, build_settings_order(changes))
+        order = _find_unrecorded_order(signer, changes)
+        orders = list(signer.keyring.orders)
+        if order is None:
+            order = (orders := append_order(signer, build_settings_order(changes)))[-1]
     try:
         send_orders(client, orders)
     except ApiError as error:
-        _withdraw_orders(directory, [list_order, orders[-1]])
+        _withdraw_orders(directory, [list_order, order])
         raise OperatorError(f"the order is refused, and nothing changes: {error}") from error
     submit_orders(client, orders, timeout_seconds)
     if list_order is not None:
         save_server_list(directory, client, list_order)
-    return next(o for o in client.get_settings().orders if o.sequence == orders[-1].sequence)
+    return next(o for o in client.get_settings().orders if o.sequence == order.sequence)
+
+
+def _find_unrecorded_order(signer: Signer, changes: SettingChanges) -> KeyOrder | None:
+    """A command that has timed out leaves its order, after which a second one changes nothing."""
+    order = next((o for o in reversed(signer.keyring.orders) if o.action == "configure"), None)
+    is_unrecorded = order is not None and order in signer.ledger.pending_orders
+    return order if order and is_unrecorded and decode_changes(order) == changes else None
 
 
 def _sign_needed_list(directory: Path, client: Client, changes: SettingChanges) -> KeyOrder | None:

@@ -156,13 +156,21 @@ def _merge_decisions(
     if (client := client or _find_running_peer(directory)) is not None:
         if ledger.merged_height:  # a recovery can have abandoned the chain that the ledger has
             last_merged = next(iterate_decisions(client, ledger.merged_height - 1), None)
-            if last_merged is None or last_merged.compute_hash() != ledger.merged_hash:
+            is_abandoned = last_merged is None or last_merged.compute_hash() != ledger.merged_hash
+            if is_abandoned or _may_lack_phones(ledger, phones):
                 ledger.reset_chain(first_keyring)
         for decision in iterate_decisions(client, ledger.merged_height):
             claims = list_claims(ledger.build_applied_keyring(first_keyring), [decision])
             if not all(keyring.is_authorized(change) for keyring, change in claims):
                 raise OperatorError(f"decision {decision.height} has an invalid signature")
             ledger.merge_decision(decision, phones)
+        if ledger.phone_cohorts and phones.read_merged_hash() != ledger.merged_hash:
+            phones.write_merged_hash(ledger.merged_hash)
+
+
+def _may_lack_phones(ledger: Ledger, phones: PhoneLedger) -> bool:
+    """The two files can be copied or restored separately."""
+    return bool(ledger.phone_cohorts) and phones.read_merged_hash() != ledger.merged_hash
 
 
 def _find_running_peer(directory: Path) -> Client | None:

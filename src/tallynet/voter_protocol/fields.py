@@ -46,16 +46,18 @@ class Unsigned(NamedTuple):
 
 
 class Bounded(NamedTuple):
-    """A `u32` from `minimum` to `maximum`."""
+    """An unsigned integer of `size` bytes, from `minimum` to `maximum`."""
 
     minimum: int
     maximum: int
+    size: int = 4
 
     def encode_value(self, value: int) -> bytes:
-        return value.to_bytes(4)
+        return value.to_bytes(self.size)
 
     def read_value(self, reader: Reader) -> int:
-        if not self.minimum <= (value := int.from_bytes(reader.read_bytes(4))) <= self.maximum:
+        value = int.from_bytes(reader.read_bytes(self.size))
+        if not self.minimum <= value <= self.maximum:
             raise FormatError(f"the value is {value}; expected {self.minimum} to {self.maximum}")
         return value
 
@@ -104,6 +106,7 @@ class Text:
 U8, U16, U32 = Unsigned(1), Unsigned(2), Unsigned(4)
 INDEX = Bounded(0, 2**31 - 1)  # it fits the signed integers of every platform
 POSITIVE = Bounded(1, 2**31 - 1)
+TIME = Bounded(1, 2**63 - 1, 8)  # Unix time in milliseconds
 FLAG, BLOB, TEXT = Flag(), Blob(), Text()
 DIGEST = Fixed(32)
 
@@ -146,12 +149,25 @@ class Trailing(NamedTuple):
     """A field before which the record may end. It is then None, as are all later ones."""
 
     field: Field
+    minimum_size: int = 1  # fewer remaining bytes are ignored
 
     def encode_value(self, value: Any) -> bytes:
         return b"" if value is None else self.field.encode_value(value)
 
     def read_value(self, reader: Reader) -> Any:
-        return self.field.read_value(reader) if reader.remaining_size else None
+        return self.field.read_value(reader) if reader.remaining_size >= self.minimum_size else None
+
+
+class Array(NamedTuple):
+    """A `u16` count, which may be 0, and that many items."""
+
+    item: Field
+
+    def encode_value(self, value: Sequence[Any]) -> bytes:
+        return U16.encode_value(len(value)) + b"".join(map(self.item.encode_value, value))
+
+    def read_value(self, reader: Reader) -> tuple[Any, ...]:
+        return tuple(self.item.read_value(reader) for _ in range(U16.read_value(reader)))
 
 
 class Repeated(NamedTuple):

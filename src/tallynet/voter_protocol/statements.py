@@ -10,7 +10,9 @@ from tallynet.voter_protocol.fields import (
     POSITIVE,
     PUBLIC_KEY_BYTES,
     TEXT,
+    TIME,
     U8,
+    Array,
     Bounded,
     Fixed,
     FormatError,
@@ -63,6 +65,24 @@ class Server(Record, frozen=True):
     url: str
 
 
+class Replacement(Record, frozen=True):
+    """A server list whose `first_replaced_round` is not 0."""
+
+    FIELDS = (TIME, POSITIVE)
+
+    list_id: int  # its `issue_time`, or its `sequence` if it has none
+    first_round: int
+
+
+class Lineage(Record, frozen=True):
+    """A restore can lose server lists, whose sequences are then used again. This orders them."""
+
+    FIELDS = (TIME, Array(Nested(Replacement)))
+
+    issue_time: int
+    replacements: tuple[Replacement, ...]  # of this list and its predecessors
+
+
 class Statement(Record, frozen=True):
     """Its context keeps a signature from being valid for another type of statement."""
 
@@ -105,6 +125,7 @@ class ServerList(Statement, frozen=True):
         Repeated(Nested(Server), MAX_SERVER_COUNT),
         BLOB,
         POSITIVE,
+        Trailing(Nested(Lineage), minimum_size=12),
     )
 
     sequence: int
@@ -114,6 +135,7 @@ class ServerList(Statement, frozen=True):
     servers: tuple[Server, ...]
     tls_root: bytes  # a DER certificate; empty: the platform's authorities
     minimum_label_votes: int = 1  # the network's setting
+    lineage: Lineage | None = None  # the genesis and release 0.3.0 issue lists without one
 
     def __post_init__(self) -> None:
         count = len(self.servers)
@@ -125,6 +147,16 @@ class ServerList(Statement, frozen=True):
         for server in self.servers:
             if not server.url.startswith("https://") or server.url.endswith("/"):
                 raise FormatError(f"url is {server.url!r}; expected https:// and no final slash")
+
+    @property
+    def issue_time(self) -> int:
+        return self.lineage.issue_time if self.lineage else 0
+
+    def is_later_than(self, sequence: int, issue_time: int) -> bool:
+        """Compare it with the list that has those values. An `issue_time` of 0 is unknown."""
+        if self.issue_time and issue_time:
+            return self.issue_time > issue_time
+        return (self.sequence, self.issue_time) > (sequence, issue_time)
 
     def find_server(self, index: int) -> Server | None:
         return next((server for server in self.servers if server.index == index), None)

@@ -125,6 +125,8 @@ class RegisteredPhones(Struct):
 
 class RecoveryResult(Struct):
     height: int  # it is above that of the order
+    # Those at which a recovery's ballot of this process has proposed; release 0.3.0 omits them.
+    ballot_heights: list[int] | None = None
 
 
 class MemberEntry(Struct, frozen=True, kw_only=True, gc=False):

@@ -1,6 +1,7 @@
 """`POST /v1/recovery`, through which the operator ends a height that has no quorum."""
 
 import time
+from functools import partial
 
 import msgspec
 
@@ -23,6 +24,7 @@ class RecoveryRoute:
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
         self._peer = driver.peer
+        self._ballot_heights: set[int] = set()  # an adopted decision does not show the recovery
 
     def list_routes(self) -> list[Route]:
         return [
@@ -34,7 +36,7 @@ class RecoveryRoute:
         deadline = time.monotonic() + parse_timeout(request, DEFAULT_RECOVERY_TIMEOUT_SECONDS)
         while obstacle := self._peer.prepare_recovery(time.monotonic()):
             await self._wait_for_progress(deadline, obstacle)
-        return build_json_response(RecoveryResult(self._driver.get_status().undecided_height))
+        return self._build_result(self._driver.get_status().undecided_height)
 
     async def post_recovery(self, request: Request) -> Response:
         deadline = time.monotonic() + parse_timeout(request, DEFAULT_RECOVERY_TIMEOUT_SECONDS)
@@ -51,7 +53,10 @@ class RecoveryRoute:
             if obstacle == QUORUM_REFUSAL:
                 raise ApiError(409, "has_quorum", obstacle)
             await self._wait_for_progress(deadline, obstacle or "no decision was chosen in time")
-        return build_json_response(RecoveryResult(height))
+        return self._build_result(height)
+
+    def _build_result(self, height: int) -> Response:
+        return build_json_response(RecoveryResult(height, sorted(self._ballot_heights)))
 
     async def _wait_for_progress(self, deadline: float, obstacle: str) -> None:
         self._driver.schedule_flush()
@@ -70,7 +75,9 @@ class RecoveryRoute:
             raise ApiError(422, "invalid_order", reason)
         registered = self._peer.registry.members
         removals = tuple(removal for removal in body.removals if removal.index in registered)
-        return RecoveryPlan(PeerSet.from_indices(order.lost_peers), removals, key_orders)
+        lost_peers = PeerSet.from_indices(order.lost_peers)
+        report_proposal = partial(self._ballot_heights.add, order.height)
+        return RecoveryPlan(lost_peers, removals, key_orders, report_proposal)
 
     def _find_mismatch(self, order: RecoveryOrder, body: RecoveryRequest) -> str:
         status, registry = self._driver.get_status(), self._peer.registry

@@ -414,6 +414,7 @@ class Proposer:
             decision = self._recovery.build_decision(leader.promised.members, incarnations)
             decision = plan_rebalance(self._settings, self._epoch, decision, {})
             leader.append_entry(encode_proposal(Proposal(decision)))
+        self._recovery.report_proposal()
         self._broadcast_accept(leader)
 
     def _handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:

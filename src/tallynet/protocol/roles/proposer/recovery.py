@@ -6,7 +6,8 @@ accepted. What only a lost peer or a lost disk knew of this or a later height is
 """
 
 import math
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Incarnations
@@ -38,6 +39,8 @@ class RecoveryPlan:
     lost_peers: PeerSet
     removals: tuple[Removal, ...]
     key_orders: KeyOrders  # those that the chain lacks; the removals are verified after them
+    # Called when a ballot of this plan proposes a decision, also an adopted one.
+    report_proposal: Callable[[], None] = field(default=lambda: None, compare=False)
 
 
 class Recovery:
@@ -91,6 +94,10 @@ class Recovery:
             self.obstacle = ""
         self._outbox.notify_progress()
         return not self.obstacle
+
+    def report_proposal(self) -> None:
+        assert self._plan is not None
+        self._plan.report_proposal()
 
     def build_decision(self, reachable: PeerSet, incarnations: Incarnations) -> Decision:
         assert self._plan is not None

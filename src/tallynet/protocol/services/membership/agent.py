@@ -12,7 +12,7 @@ from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.interface import CancelledRemovals, PendingRemovals
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, RemovalReply
-from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.membership.pending_phones import PendingPhones
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
@@ -91,7 +91,7 @@ class MembershipAgent:
         if not self._key_orders:
             self._key_order_time = self._clock.now
         merged = sorted({*self._key_orders, *orders}, key=lambda order: order.sequence)
-        self._key_orders = self._history.keyring.select_orders(merged)
+        self._key_orders = self._history.keyring.select_orders(merged)[:MAX_ORDER_COUNT]
         self._restart_requests()
 
     def handle_join_request(self, sender: int, request: JoinRequest) -> None:
