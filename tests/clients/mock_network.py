@@ -13,6 +13,11 @@ from cryptography.hazmat.primitives import serialization
 from msgspec.structs import replace
 
 from tallynet.cluster.gateway_authority import GatewayAuthority
+from tallynet.cluster.server_lists import build_lineage
+from tallynet.protocol.records.server_lists import extend_lists
+from tallynet.protocol.roles.gateway.answers import RefusalError
+from tallynet.protocol.roles.gateway.list_comparison import select_substitute_lists
+from tallynet.protocol.roles.gateway.parameters import parse_parameters
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import compute_vector_digest
 from tallynet.voter_protocol import statements as s
@@ -80,8 +85,18 @@ class MockNetwork:
 
     def publish_list(self, **changes):
         changes = {"sequence": len(self.lists) + 1, "first_replaced_round": 0} | changes
-        self.server_list = replace(self.server_list, **changes)
+        self.server_list = replace(self.server_list, **{"lineage": None} | changes)
         self.lists.append(Signed.sign_statement(self.server_list, 0, OPERATOR_KEY))
+
+    def issue_list(self, issue_time, first_replaced_round=0):
+        """Publish a list with a lineage, as the operator's commands do."""
+        previous = [s.ServerList.decode_record(item.statement) for item in self.lists]
+        lineage = build_lineage(previous, issue_time, first_replaced_round)
+        self.publish_list(first_replaced_round=first_replaced_round, lineage=lineage)
+
+    def restore_lists(self, list_count):
+        del self.lists[list_count:]
+        self.server_list = s.ServerList.decode_record(self.lists[-1].statement)
 
     def decide_round(self, round_number, is_final, seed=0):
         vector = generate_vector(round_number + seed)
@@ -125,6 +140,12 @@ class MockNetwork:
             assert request.route == "state" or request.body.signed.is_signed_by(
                 VOTER, self._phone_key
             )
+            published = extend_lists((), (item.encode_record() for item in self.lists))
+            try:
+                if lists := select_substitute_lists(published, parse_parameters(request.query)):
+                    return Body(server_lists=lists, repeat=b"")
+            except RefusalError as error:
+                return RawAnswer(error.answer.status_code, error.answer.body)
             lists = tuple(self.lists[int(request.query["list"]) :][:8])
             body = Body() if len(lists) == 8 else getattr(self, f"_answer_{request.route}")(request)
             return replace(body, server_lists=lists)
@@ -145,6 +166,8 @@ class MockNetwork:
         query, after = request.query, int(request.query["after"])
         body = Body(status=Status(self.last_final_round, len(self.results), self.attempt, TASK))
         served = max(after + 1, self.last_final_round - int(query.get("backlog", 10**6)) + 1)
+        if after in self.results:
+            body = replace(body, held_hash=self.results[after].decision_hash)
         if served not in self.results:
             return body
         body = replace(body, signed=sign_certificate(self.get_result(served)))

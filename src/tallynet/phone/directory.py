@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from tallynet.errors import OperatorError
+from tallynet.phone.label_archive import LabelArchive
 from tallynet.phone.peer_database import import_peer_database
 from tallynet.phone.registration import KeyRegistration
 from tallynet.phone.state import PhoneState, read_state, write_state
@@ -47,7 +48,8 @@ class PhoneDirectory:
         self.path, self.state_path = path, path / PHONE_STATE_NAME
         self._key = derive_signing_key((path / KEY_NAME).read_bytes())
         self._shipped: tuple[bytes, ServerList] | None = None
-        self._address_sequence = 1  # of the newest list outside `state/`
+        self._address_version = (1, 0)  # sequence and issue time of the list outside `state/`
+        self._generation = 0  # of the state to which the label archive belongs
         self.registration: KeyRegistration | None = None
         has_config, has_ticket = (path / CONFIG_NAME).exists(), (path / TICKET_NAME).exists()
         member = load_peer_config(path).member if has_config else None
@@ -92,17 +94,32 @@ class PhoneDirectory:
             )
         with contextlib.suppress(OSError, FormatError):
             stored = ServerList.decode_record((self.path / ADDRESS_LIST_NAME).read_bytes())
-            if stored.network_id == network_id and stored.sequence > shipped_list.sequence:
+            is_later = stored.is_later_than(shipped_list.sequence, shipped_list.issue_time)
+            if stored.network_id == network_id and is_later:
                 shipped_list = stored
-        self._address_sequence = shipped_list.sequence
+        self._address_version = shipped_list.sequence, shipped_list.issue_time
+        self._generation = state.generation
+        self._import_archived_result(state)
         return Credentials(self._key, ticket, shipped_list, self.task), state
 
     def write_state(self, state: PhoneState) -> None:
+        if state.generation != self._generation:  # first, so that a crash repeats it
+            LabelArchive(self.path).discard_rounds(state.first_discarded_round)
+            self._generation = state.generation
         write_state(self.state_path, state)
-        if (newest := state.server_list).sequence > self._address_sequence:
-            self._address_sequence = newest.sequence
+        if (newest := state.server_list).is_later_than(*self._address_version):
+            self._address_version = newest.sequence, newest.issue_time
             with contextlib.suppress(OSError):  # only `state/` must be writable
                 replace_file(self.path / ADDRESS_LIST_NAME, newest.encode_record())
+
+    def _import_archived_result(self, state: PhoneState) -> None:
+        """The label archive can outlive a state, and must be of the servers' chain too."""
+        archive = LabelArchive(self.path)
+        with contextlib.suppress(OperatorError):  # a damaged file is never served
+            if (number := archive.find_last_round()) > state.last_final_round and (
+                labels := archive.read_labels(number)
+            ):
+                state.imported_result = (number, bytes.fromhex(labels.decision_hash))
 
     def _create_state(self, first_list: ServerList, newest: ServerList | None = None) -> PhoneState:
         state = PhoneState(server_list=first_list, voter=self.index, fetched_list=newest)

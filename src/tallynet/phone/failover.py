@@ -20,6 +20,7 @@ PERMANENT_CODES = (
     "labels_lost",
     "not_permitted",
     "other_key",
+    "other_list",
     "other_result",
     "revoked",
     "too_large",

@@ -16,22 +16,20 @@ AWAITED_ANSWER_TIMEOUT_SECONDS = DEFAULT_TIMING.ping_timeout_seconds / 2
 
 
 class PresenceWatch:
+    """It is valid for one `PhoneState.generation`."""
+
     def __init__(
         self, accept_status: Callable[[Status], None], find_voted_round: Callable[[], int]
     ) -> None:
         self.freshness: Freshness | None = None  # a quorum has signed it since this process started
         self.status: Status | None = None  # the last answer; None after a failure
-        self._admission = (0, 0, 0)  # the highest reported: list sequence, round and attempt
+        self._admission = (0, 0)  # the highest reported round and attempt
         self._accept_status = accept_status
         self._find_voted_round = find_voted_round
 
-    def has_admission(self, list_sequence: int, round_number: int, attempt: int) -> bool:
-        """Return whether a server has reported a vote of this phone in `attempt` or a later one.
-
-        A report under an earlier list is void, because a recovery may have replaced its round.
-        """
-        is_same_round = self._admission[:2] == (list_sequence, round_number)
-        return is_same_round and self._admission[2] >= attempt
+    def has_admission(self, round_number: int, attempt: int) -> bool:
+        """Return whether a server has reported a vote of this phone in `attempt` or a later one."""
+        return self._admission[0] == round_number and self._admission[1] >= attempt
 
     async def await_status(self, session: Session, url: str) -> None:
         """Return once the server's status differs from its last answer, or after its timeout."""
@@ -57,8 +55,7 @@ class PresenceWatch:
                     raise VerificationError("the proof of freshness has another voter or nonce")
                 self.freshness = proof
             if (report := answer.admission) is not None:
-                admission = (state.server_list.sequence, report.round_number, report.attempt)
-                self._admission = max(self._admission, admission)
+                self._admission = max(self._admission, (report.round_number, report.attempt))
             status = require_section(answer.status, "status")
         finally:
             self.status = status

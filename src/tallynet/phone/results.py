@@ -24,18 +24,16 @@ async def fetch_state(
     """Store the answer's result or contradiction, and return its unsigned status.
 
     With `serves_results`, it also stores the settings of the round after the last final one, and
-    an answer without the next result costs a request for the held one.
+    an answer without the next result costs a request for the certificate of the held one.
     """
     state = session.state
     query = _build_query(state, backlog) | ({"settings": 1} if serves_results else {})
     _, answer = await session.send_request(url, "state", None, query)
     status = require_section(answer.status, "status")
     settings = _decode_settings(answer) if serves_results else None
-    is_next = (
-        answer.signed and decode_result(answer.signed).round_number == state.last_final_round + 1
-    )
-    if serves_results and not (is_next or state.contradiction):
-        await _verify_held_result(session, url, status)
+    served_round = decode_result(answer.signed).round_number if answer.signed else 0
+    if served_round != state.last_final_round + 1 and not state.contradiction:
+        await _verify_held_results(session, url, answer, served_round, serves_results)
     if state.contradiction is not None:
         return status
     if answer.signed is not None:
@@ -46,7 +44,8 @@ async def fetch_state(
         raise ServerError(
             "stale",
             f"no result after round {state.last_final_round}, with last_decided_round "
-            f"{status.last_decided_round}",
+            f"{status.last_decided_round}. If a restore has removed rounds from all servers, "
+            f"{_describe_remedy(status.last_decided_round + 1)}",
         )
     if state.open_settings is None and state.contradiction is None:
         state.open_settings = settings
@@ -80,15 +79,45 @@ def describe_labels(result: Result, labels: Labels) -> FinalLabels:
     )
 
 
-async def _verify_held_result(session: Session, url: str, status: Status) -> None:
-    """Compare the newest held result with the servers' result of that round."""
-    state = session.state
-    held = state.decided_result or state.final_result
-    if held is not None and (number := held.statement.round_number) <= status.last_final_round:
-        certificate = await fetch_old_result(session, url, number)
-        if state.find_contradicted(decode_result(certificate)):
-            state.contradiction = certificate
-            session.save_state()
+async def _verify_held_results(
+    session: Session, url: str, answer: Body, served_round: int, serves_results: bool
+) -> None:
+    """Compare the newest held result with the servers' one, which `answer` does not certify."""
+    state, rounds = session.state, []
+    number, held_hash = state.last_final_round, answer.held_hash
+    if serves_results and state.decided_result:
+        rounds.append(number + 1)
+    elif state.find_hash_prefix(number) and (
+        serves_results or held_hash is None or state.has_other_hash(number, held_hash)
+    ):
+        rounds.append(number)
+    if state.imported_result and number < state.imported_result[0] < served_round - 1:
+        rounds.append(state.imported_result[0])
+    for round_number in rounds:
+        if round_number <= require_section(answer.status, "status").last_final_round:
+            _compare_result(session, await fetch_old_result(session, url, round_number))
+
+
+def _compare_result(session: Session, certificate: Signed) -> bool:
+    """Return whether the verified `certificate` fits all that the phone has held."""
+    state, result = session.state, decode_result(certificate)
+    if state.find_contradicted(result):
+        state.contradiction = certificate
+        session.save_state()
+        return False
+    hashes = result.previous_decision_hash, result.decision_hash
+    for round_number, decision_hash in enumerate(hashes, result.round_number - 1):
+        if state.has_other_hash(round_number, decision_hash):  # without a certificate as evidence
+            message = f"the phone has stored another result of round {round_number}"
+            raise ServerError("other_result", f"{message}; {_describe_remedy(round_number)}")
+    return True
+
+
+def _describe_remedy(round_number: int) -> str:
+    return (
+        "the operator must run `tallynet gateway publish --first-replaced-round` with "
+        f"{round_number} or less"
+    )
 
 
 def _verify_old_result(session: Session, answer: Body, round_number: int) -> tuple[Signed, Result]:
@@ -123,12 +152,8 @@ def _accept_result(
 ) -> None:
     state, next_round = session.state, session.state.last_final_round + 1
     certificate, result = session.verify_answer(answer, DecidedResult, FinalResult)
-    if state.find_contradicted(result):
-        state.contradiction = certificate
-        session.save_state()
+    if not _compare_result(session, certificate):
         return
-    if state.imported_result is not None:
-        _check_imported_result(result, *state.imported_result)
     is_final, is_next = isinstance(result, FinalResult), result.round_number == next_round
     if not (is_next or (backlog and is_final and result.round_number > next_round)):
         raise VerificationError(f"round_number is {result.round_number}; expected {next_round}")
@@ -145,14 +170,6 @@ def _accept_result(
     state.add_result(held)
     state.open_settings = settings
     session.save_state()
-
-
-def _check_imported_result(result: Result, round_number: int, decision_hash: bytes) -> None:
-    """That result has no certificate, so the phone cannot show it to the servers."""
-    hashes = {round_number: result.decision_hash, round_number + 1: result.previous_decision_hash}
-    if hashes.get(result.round_number, decision_hash) != decision_hash:
-        message = f"the phone's database has another result of round {round_number}"
-        raise ServerError("other_result", message)
 
 
 def _assemble_labels(session: Session, result: Result, answer: Body) -> bytes:

@@ -8,6 +8,7 @@ application is an idempotent poll, which is repeated after `notify_progress`.
 import contextlib
 import math
 from collections.abc import Awaitable, Callable, Hashable
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Literal, TypeVar
 
@@ -39,6 +40,19 @@ FETCH_TIMEOUT_SECONDS = 60.0  # a poll starts the next fetch
 _Result = TypeVar("_Result")
 
 
+@dataclass
+class _ChainState:
+    """What the phone knows only in memory, and a recovery can outdate."""
+
+    generation: int  # of the `PhoneState`
+    watch: PresenceWatch
+    status: Status | None = None  # the newest whose results the phone has
+    was_ready: bool = False
+    # Of the round that was open at the proof of freshness.
+    sent_digests: dict[bytes, bool] = field(default_factory=dict)
+    lost_label_rounds: set[int] = field(default_factory=set)
+
+
 class RunningPhone:
     def __init__(
         self,
@@ -51,15 +65,12 @@ class RunningPhone:
         self.hints = ServerHints()
         self.refusal: RefusedError | None = None  # of the last visit
         self.is_enrolling = False  # according to the last visit
-        self.lost_label_rounds: set[int] = set()
         self.ready_file_digest: bytes | None = None  # the application's last report
         self._platform = platform
         self._credentials = credentials
         self._labels = labels
-        self._watch = PresenceWatch(self._handle_status, self._find_voted_round)
-        self._status: Status | None = None  # the newest whose results the phone has
-        self._was_ready = self._is_visiting = self._is_visit_due = False
-        self._sent_digests: dict[bytes, bool] = {}  # of the round that was open at the start
+        self._chain_state: _ChainState | None = None
+        self._is_visiting = self._is_visit_due = False
         self._fetches: set[Hashable] = set()
         self._vote_digest: tuple[StoredVote, bytes] | None = None
 
@@ -69,13 +80,24 @@ class RunningPhone:
 
     @property
     def is_ready(self) -> bool:
-        """Whether it has, and has confirmed, each result from before its start."""
-        state = self.state
-        if not self._was_ready and self._watch.freshness and self._status and not self._is_behind():
-            self._was_ready = state.is_confirmed or state.decided_result is None
+        """Whether it has, and has confirmed, each result from before its start or a recovery."""
+        state, chain = self.state, self._chain
+        if not chain.was_ready and chain.watch.freshness and chain.status and not self._is_behind():
+            chain.was_ready = state.is_confirmed or state.decided_result is None
         is_excluded = self.refusal is not None or state.contradiction is not None
         has_settings = state.open_settings is not None  # a recovery can discard them
-        return self._was_ready and state.is_registered and has_settings and not is_excluded
+        return chain.was_ready and state.is_registered and has_settings and not is_excluded
+
+    @property
+    def lost_label_rounds(self) -> set[int]:
+        return self._chain.lost_label_rounds
+
+    @property
+    def _chain(self) -> _ChainState:
+        if self._chain_state is None or self._chain_state.generation != self.state.generation:
+            watch = PresenceWatch(self._handle_status, self._find_voted_round)
+            self._chain_state = _ChainState(self.state.generation, watch)
+        return self._chain_state
 
     @property
     def open_task(self) -> Task:
@@ -91,8 +113,8 @@ class RunningPhone:
     def vote_state(self) -> Literal["none", "pending", "admitted"]:
         """Of the round after the last final one. A lost or old disk lacks that vote's receipt."""
         state, stored = self.state, self._stored_vote_state
-        position = (state.server_list.sequence, self.last_decided_round + 1, self.attempt)
-        is_reported = state.decided_result is None and self._watch.has_admission(*position)
+        position = (self.last_decided_round + 1, self.attempt)
+        is_reported = state.decided_result is None and self._chain.watch.has_admission(*position)
         return "admitted" if is_reported else stored
 
     @property
@@ -158,7 +180,7 @@ class RunningPhone:
     @property
     def attempt(self) -> int:
         """That of the open round."""
-        status = self._status
+        status = self._chain.status
         is_current = status is not None and status.last_decided_round == self.last_decided_round
         return status.attempt if status is not None and is_current else 1
 
@@ -176,13 +198,14 @@ class RunningPhone:
         """A recovery can count a vector that a lost or old disk has sent, so that stays pending."""
 
         async def ask_server(session: Session, url: str) -> bool:
-            self._sent_digests[digest] = await check_vector_sent(session, url, round_number, digest)
+            is_sent = await check_vector_sent(session, url, round_number, digest)
+            self._chain.sent_digests[digest] = is_sent
             return True
 
-        assert self._watch.freshness is not None
-        if round_number > self._watch.freshness.round_number:  # it has opened since the start
+        assert self._chain.watch.freshness is not None
+        if round_number > self._chain.watch.freshness.round_number:  # it has opened since the start
             return VoteState.ALREADY_VOTED
-        if (is_sent := self._sent_digests.get(digest)) is None:
+        if (is_sent := self._chain.sent_digests.get(digest)) is None:
             self._start_fetch(("inquiry", digest), ask_server)
             return VoteState.CATCHING_UP
         return VoteState.PENDING if is_sent else VoteState.ALREADY_VOTED
@@ -223,7 +246,9 @@ class RunningPhone:
 
     def _read_stored_labels(self, round_number: int) -> FinalLabels | None:
         with contextlib.suppress(OperatorError):  # the file is damaged, and is fetched again
-            return self._labels.read_labels(round_number)
+            labels = self._labels.read_labels(round_number)
+            decision_hash = bytes.fromhex(labels.decision_hash) if labels else b""
+            return None if self.state.has_other_hash(round_number, decision_hash) else labels
         return None
 
     def _start_fetch(self, key: Hashable, fetch: Callable[[Session, str], Awaitable[bool]]) -> None:
@@ -259,10 +284,10 @@ class RunningPhone:
     async def _watch_network(self) -> None:
         async def watch_server(session: Session, url: str) -> bool:
             try:
-                await self._watch.await_status(session, url)
+                await self._chain.watch.await_status(session, url)
             except ServerError as error:
                 if error.code == "not_registered":
-                    self._status = None
+                    self._chain.status = None
                     self._request_visit(is_registered=False)
                 raise
             return True
@@ -277,7 +302,8 @@ class RunningPhone:
     def _handle_status(self, status: Status) -> None:
         is_open = status.last_decided_round == self.last_decided_round
         is_aborted = is_open and status.attempt > self.attempt
-        if self._is_behind() or is_aborted or self.state.open_settings is None:
+        is_new_chain = self._chain.status is None and not self._is_visiting
+        if self._is_behind() or is_aborted or is_new_chain or self.state.open_settings is None:
             self._request_visit()
         self._platform.notify_progress()
 
@@ -291,14 +317,14 @@ class RunningPhone:
         self._is_visiting = True
         while self._is_visit_due:
             self._is_visit_due, outcome = False, None
-            ticket = self._credentials.ticket
+            ticket, status = self._credentials.ticket, self._find_current_status()
             visit = Visit(
                 self._create_session(math.inf),
                 ticket,
                 self._credentials.task,
                 backlog=1,
-                status=self._find_current_status(),
-                accept_status=self._accept_status,
+                status=status,
+                accept_status=partial(self._accept_status, status, self._chain),
                 serves_results=True,
                 asks_for_votes=False,
             )
@@ -320,20 +346,21 @@ class RunningPhone:
     def _is_behind(self) -> bool:
         """Return whether the watched server, or the proof of freshness, shows a later result."""
         rounds = [(0, 0)]
-        if (status := self._watch.status) is not None:
+        if (status := self._chain.watch.status) is not None:
             rounds.append((status.last_final_round, status.last_decided_round))
-        if (proof := self._watch.freshness) is not None and not self._was_ready:
+        if (proof := self._chain.watch.freshness) is not None and not self._chain.was_ready:
             rounds.append((proof.round_number - 1, proof.round_number - (not proof.is_decided)))
         return max(rounds) > (self.state.last_final_round, self.last_decided_round)
 
     def _find_current_status(self) -> Status | None:
         """Return the status that the watched server would send, if a new vote is all the work."""
-        vote, status = self.state.vote, self._watch.status
-        return status if vote and not vote.is_sent and status == self._status else None
+        vote, status = self.state.vote, self._chain.watch.status
+        return status if vote and not vote.is_sent and status == self._chain.status else None
 
-    def _accept_status(self, status: Status) -> None:
-        old = self._status
+    def _accept_status(self, first: Status | None, chain: _ChainState, status: Status) -> None:
+        """The visit has begun with the status `first` of `chain`."""
+        old = (chain := chain if status is first else self._chain).status
         is_same_round = old is not None and old.last_decided_round == status.last_decided_round
         if not (old is not None and is_same_round and old.attempt > status.attempt):
-            self._status = status
+            chain.status = status
         self._platform.notify_progress()

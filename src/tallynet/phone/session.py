@@ -19,8 +19,8 @@ from tallynet.voter_protocol.bodies import (
 from tallynet.voter_protocol.certificates import (
     Signed,
     VerificationError,
+    follow_lists,
     verify_certificate,
-    verify_next_list,
 )
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.keys import SigningKey
@@ -89,15 +89,16 @@ class Session:
     ) -> tuple[int, Body]:
         """GET, or PUT `body`. Store the server lists of the answer, and return it."""
         content = None if body is None else encode_body(body)
+        state, generation = self.state, self.state.generation
+        newest_list, received_lists = state.server_list, list[Signed]()
         while True:
             timeout_seconds = self.failover.remaining_seconds
             if timeout_seconds <= 0 or self.failover.get_retry_delay(url):
                 raise ServerError("not_sent", "the deadline or Retry-After forbids a request")
-            sequence = self.state.server_list.sequence
             request = HttpRequest(
                 url,
                 route,
-                {"list": sequence, **(query or {})},
+                {"list": newest_list.sequence, "issued": newest_list.issue_time, **(query or {})},
                 content,
                 self._get_address_list().tls_root,
                 timeout_seconds,
@@ -110,10 +111,18 @@ class Session:
                 self.failover.record_retry_after(url, error)
                 raise
             answer = decode_body(data, is_interrupted=body is None)
-            for signed in answer.server_lists:
-                self._apply_server_list(signed)
-            if self.state.server_list.sequence - sequence < MAX_LIST_COUNT:
-                return status, answer
+            if state.generation != generation:  # by a concurrent request
+                raise RoundsReplacedError
+            named_list = newest_list
+            newest_list, _ = follow_lists(named_list, answer.server_lists)
+            received_lists += answer.server_lists
+            is_continued = len(answer.server_lists) >= MAX_LIST_COUNT or answer.repeat is not None
+            if newest_list is named_list or not is_continued:
+                break
+        self._store_lists(received_lists)
+        if answer.repeat is not None:
+            raise VerificationError("the answer asks for a repetition, and has no later list")
+        return status, answer
 
     def verify_answer(
         self, answer: Body, *statement_types: type[_ServerStatement]
@@ -123,13 +132,16 @@ class Session:
 
     def _get_address_list(self) -> ServerList:
         """A later shipped list supplies only addresses: adopting it could skip a recovery."""
-        return max(self.state.server_list, self.shipped_list, key=lambda item: item.sequence)
+        held = self.state.server_list
+        is_later = self.shipped_list.is_later_than(held.sequence, held.issue_time)
+        return self.shipped_list if is_later else held
 
-    def _apply_server_list(self, signed: Signed) -> None:
-        if ServerList.decode_record(signed.statement).sequence <= self.state.server_list.sequence:
+    def _store_lists(self, received_lists: list[Signed]) -> None:
+        """One write stores them all, since a list in between may have no URL that still works."""
+        server_list, first_round = follow_lists(self.state.server_list, received_lists)
+        if server_list is self.state.server_list:
             return
-        server_list = verify_next_list(signed, self.state.server_list)
-        if first_round := server_list.first_replaced_round:
+        if first_round:
             self.application.discard_rounds(first_round)  # first, so that a crash repeats it
             self.state.discard_rounds(first_round)
         self.state.server_list = server_list

@@ -29,6 +29,8 @@ from tallynet.voter_protocol.statements import (
 
 FORMAT_VERSION = 1
 MAX_VOTE_RECORD_COUNT = 1_000  # of about 30 bytes; a repeated vote of these needs no server
+MAX_HASH_COUNT = 1_000  # of about 13 bytes
+_HASH_PREFIX_BYTES = 8  # it detects another chain; signatures keep a forged one out
 _CHECKSUM_BYTES = 32
 
 
@@ -119,7 +121,13 @@ class PhoneState(Struct, kw_only=True):
     contradiction: Signed | None = None  # a result that contradicts a held one
     violation: tuple[Signed, ...] = ()  # the proof of the last violated receipt
     vote_records: dict[int, VoteRecord] = {}  # by round
-    # The round and the decision hash of the last result that the phone has stored as a peer.
+    # By round, a prefix of the decision hash of each final result that the phone has held. Round 0
+    # is a key until the oldest is evicted. A state of release 0.3.0 has none.
+    hash_prefixes: dict[int, bytes] = {}
+    generation: int = 0  # the number of calls of `discard_rounds`, which outdate state in memory
+    first_discarded_round: int = 0  # the argument of the last one
+    # The round and the decision hash of the last result that the phone has stored outside this
+    # state: as a peer, or in its label archive.
     imported_result: tuple[int, bytes] | None = None
     imported_vote: SavedSlices | None = None  # that it has saved as a peer, in its open round
 
@@ -160,18 +168,35 @@ class PhoneState(Struct, kw_only=True):
         held = filter(None, (self.final_result, self.decided_result))
         return next((item for item in held if is_contradiction(item.statement, result)), None)
 
+    def find_hash_prefix(self, round_number: int) -> bytes | None:
+        """Return the start of the decision hash of a result that the phone has held."""
+        if self.final_result and round_number == self.last_final_round:
+            return self.final_result.statement.decision_hash
+        if self.imported_result and round_number == self.imported_result[0]:
+            return self.imported_result[1]
+        return self.hash_prefixes.get(round_number) if round_number else None
+
+    def has_other_hash(self, round_number: int, decision_hash: bytes) -> bool:
+        return not decision_hash.startswith(self.find_hash_prefix(round_number) or b"")
+
     def add_result(self, result: HeldResult) -> None:
         round_number = result.statement.round_number
         if self.vote and self.vote.receipt and round_number == self.last_final_round + 1:
             self.unchecked = UncheckedReceipt(self.vote.receipt, result.certificate)
         self._discard_open_round()
         if isinstance(result.statement, FinalResult):
+            self._archive_final_result()
             self.last_final_round, self.final_result = round_number, result
             self.has_undelivered_labels = bool(result.payload)
         else:
             self.decided_result = result
 
     def discard_rounds(self, first_round: int) -> None:
+        """Everything that belongs to a chain ends here, or is keyed by `generation`."""
+        self.generation, self.first_discarded_round = self.generation + 1, first_round
+        self.hash_prefixes = {n: item for n, item in self.hash_prefixes.items() if n < first_round}
+        if self.imported_vote and self.imported_vote.round_number >= first_round:
+            self.imported_vote = None
         self.vote_records = {n: item for n, item in self.vote_records.items() if n < first_round}
         if self.imported_result and self.imported_result[0] >= first_round:
             self.imported_result = None
@@ -182,8 +207,18 @@ class PhoneState(Struct, kw_only=True):
         if self.last_final_round >= first_round - 1:
             self._discard_open_round()
         if self.last_final_round >= first_round:
-            self.last_final_round, self.final_result = first_round - 1, None
-            self.has_undelivered_labels, self.open_settings = False, None
+            self.last_final_round = max(self.hash_prefixes, default=first_round - 1)
+            self.final_result = self.open_settings = None
+            self.has_undelivered_labels = False
+
+    def _archive_final_result(self) -> None:
+        if self.last_final_round == 0:
+            self.hash_prefixes[0] = b""
+        elif self.final_result:
+            decision_hash = self.final_result.statement.decision_hash
+            self.hash_prefixes[self.last_final_round] = decision_hash[:_HASH_PREFIX_BYTES]
+        if len(self.hash_prefixes) > MAX_HASH_COUNT:
+            del self.hash_prefixes[min(self.hash_prefixes)]
 
     def _discard_open_round(self) -> None:
         self.decided_result = self.vote = self.download = None

@@ -28,6 +28,7 @@ REFUSAL_CAUSES: dict[str, Cause] = {
     "invalid_ticket": "void_certificate",
     "other_key": "duplicate_index",
     "other_result": "diverged",
+    "other_list": "diverged",
 }
 
 

@@ -34,6 +34,8 @@ _SECTIONS = {
     7: "response",
     8: "admission",
     9: "settings",
+    10: "held_hash",
+    11: "repeat",
     4: "transfer",
     5: "payload",
 }
@@ -103,6 +105,8 @@ class Body(Struct, frozen=True, kw_only=True):
     response: Response | None = None
     admission: Admission | None = None
     settings: bytes | None = None  # JSON
+    held_hash: bytes | None = None  # the server's `decision_hash` of the request's round `after`
+    repeat: bytes | None = None  # empty; the server lacks the request's list, and sends others
     transfer: Transfer | None = None
     payload: bytes | None = None
 

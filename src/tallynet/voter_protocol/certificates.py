@@ -1,6 +1,9 @@
 """Statements with their signatures, and the checks that make one count."""
 
+from collections.abc import Iterable
 from typing import Self, TypeVar
+
+from msgspec.structs import replace
 
 from tallynet.voter_protocol.fields import BLOB, INDEX, Nested, Record, Repeated
 from tallynet.voter_protocol.keys import SigningKey, verify_signature
@@ -75,17 +78,55 @@ def verify_certificate(
 def verify_next_list(signed: Signed, previous: ServerList) -> ServerList:
     """Return the list of `signed`, if it is the successor of `previous`."""
     server_list = ServerList.decode_record(signed.statement)
-    if server_list.network_id != previous.network_id:
-        raise VerificationError("the server list is of another network")
     if server_list.sequence != previous.sequence + 1:
         raise VerificationError(
             f"the server list has sequence {server_list.sequence}; expected {previous.sequence + 1}"
         )
+    _verify_list_signature(signed, server_list, previous)
+    return server_list
+
+
+def follow_lists(held: ServerList, candidates: Iterable[Signed]) -> tuple[ServerList, int]:
+    """Return the list that a phone with `held` adopts, and the first round that it discards, or 0.
+
+    Beside a successor, it adopts any later list with a lineage: the servers may have lost `held`.
+    """
+    rounds = []
+    for signed in candidates:
+        content = ServerList.decode_record(signed.statement)
+        is_next = content.sequence == held.sequence + 1
+        if not (is_next or content.is_later_than(held.sequence, held.issue_time)):
+            continue
+        if content.lineage is None:
+            verify_next_list(signed, held)
+        else:
+            _verify_list_signature(signed, content, held)
+        rounds += _list_replaced_rounds(held, content)
+        held = content
+    return held, min(filter(None, rounds), default=0)
+
+
+def _verify_list_signature(signed: Signed, content: ServerList, previous: ServerList) -> None:
+    if content.network_id != previous.network_id:
+        raise VerificationError("the server list is of another network")
     if not signed.is_signed_by(OPERATOR_SIGNER, previous.operator_key):
         raise VerificationError(
             f"the operator key of server list {previous.sequence} has not signed the next one"
         )
-    return server_list
+
+
+def _list_replaced_rounds(held: ServerList, adopted: ServerList) -> list[int]:
+    """The chains of two lists can differ from each replacement on that only one of them has."""
+    if replace(adopted, lineage=None) == held:  # release 0.3.0 has stored it without its lineage
+        return []
+    unshared = set(adopted.lineage.replacements if adopted.lineage else ())
+    if adopted.lineage and held.lineage:
+        unshared.symmetric_difference_update(held.lineage.replacements)
+    elif adopted.sequence == held.sequence + 1:
+        unshared = set()
+    else:
+        unshared = {item for item in unshared if item.list_id > held.sequence}
+    return [adopted.first_replaced_round, *(item.first_round for item in unshared)]
 
 
 def is_contradiction(held: Result, received: Result) -> bool:

@@ -24,6 +24,7 @@ STATUS_CODES = {
     "wrong_task": 409,
     "unknown_base": 409,
     "other_result": 409,
+    "other_list": 409,
     "labels_lost": 410,
     "too_large": 413,
     "rate_limited": 429,

@@ -49,7 +49,7 @@ class ChainView:
         self.vote_ids = VoteIdIndex(history, states)
         self.admitted_phones = AdmittedPhones(disk, history)
         # A decision grows with the fleet, so no request may decode or hash one.
-        self.get_decision_hash = lru_cache(CACHED_ROUND_COUNT)(self._compute_decision_hash)
+        self._decision_hashes = {0: NO_DIGEST}  # by round
         self._get_result = lru_cache(CACHED_ROUND_COUNT)(self._build_result)
 
     @property
@@ -135,10 +135,14 @@ class ChainView:
             vote_id,
         )
 
-    def _compute_decision_hash(self, round_number: int) -> bytes:
-        if round_number == 0:
-            return NO_DIGEST
-        return self._history.get_final(round_number)[0].compute_hash()
+    def is_hash_cached(self, round_number: int) -> bool:
+        return round_number in self._decision_hashes
+
+    def get_decision_hash(self, round_number: int) -> bytes:
+        if round_number not in self._decision_hashes:
+            decision, _ = self._history.get_final(round_number)
+            self._decision_hashes[round_number] = decision.compute_hash()
+        return self._decision_hashes[round_number]
 
     def _build_result(self, round_number: int, is_final: bool, list_sequence: int) -> Result:
         decision, final = self._history.get_final(round_number)

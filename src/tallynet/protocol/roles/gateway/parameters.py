@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct, field
 
-from tallynet.voter_protocol.fields import INDEX, FormatError
+from tallynet.voter_protocol.fields import INDEX, TIME, FormatError
 
 _Index = Annotated[int, Meta(ge=0, le=INDEX.maximum)]
 _Positive = Annotated[int, Meta(ge=1, le=INDEX.maximum)]
@@ -15,6 +15,7 @@ _Flag = Annotated[int, Meta(ge=0, le=1)]
 
 class Parameters(Struct, frozen=True):
     list_sequence: _Positive = field(name="list")
+    issued: Annotated[int, Meta(ge=0, le=TIME.maximum)] | None = None  # that list's `issue_time`
     after: _Index = 0
     base: _Flag = 0
     decided: _Flag = 0

@@ -1,5 +1,6 @@
 """The routes of the voter protocol: a request's bytes in, an answer's bytes out."""
 
+import contextlib
 import hashlib
 from collections.abc import Callable, Mapping
 from functools import partial
@@ -8,6 +9,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -19,6 +21,7 @@ from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subject
 from tallynet.protocol.roles.gateway.evidence import Evidence
 from tallynet.protocol.roles.gateway.label_pacer import LabelPacer
+from tallynet.protocol.roles.gateway.list_comparison import select_substitute_lists
 from tallynet.protocol.roles.gateway.parameters import Parameters, parse_parameters
 from tallynet.protocol.roles.gateway.phone_votes import Payload, PhoneVotes
 from tallynet.protocol.roles.gateway.presence import PhonePresence
@@ -144,12 +147,13 @@ class Routes:
             if (handler := ROUTES.get(route)) is None:
                 raise RefusalError("unknown_route", f"expected one of {', '.join(ROUTES)}")
             parameters = parse_parameters(query)
-            if parameters.list_sequence > (count := len(self._history.keyring.server_lists)):
-                message = f"list is {parameters.list_sequence}; this server has {count} lists"
-                raise RefusalError("unavailable", message)
+            if lists := select_substitute_lists(self._history.keyring.server_lists, parameters):
+                send_answer(Answer(202, encode_body(Body(server_lists=lists, repeat=b""))))
+                return
             if (sections := decode_body(body)).evidence is not None:
                 send_answer = partial(self._send_after_sync, send_answer)
             request = _Request(parameters, sections, send_answer)
+            count = len(self._history.keyring.server_lists)
             if parameters.list_sequence < count and self._is_removed():
                 self._send_body(request, 202)  # the later lists name its successors
             else:
@@ -177,10 +181,19 @@ class Routes:
                 return
             is_accepted = self._membership.phones.add_registration(ticket.voter)
         elif member.signing_key or not member.is_intermittent:
+            self._record_duplicate(ticket)
             raise RefusalError("other_key", f"voter {ticket.voter} has another key")
         if not is_accepted:
             raise RefusalError("overloaded", "too many phones wait for a decision", 60)
         self._send_body(request, 202)
+
+    def _record_duplicate(self, ticket: Ticket) -> None:
+        """The removal of that index then needs `--force`, since it would hit the other device."""
+        with contextlib.suppress(RefusalError):
+            member = self._verify_ticket(ticket)
+            registered = self._history.epoch.registry.find_member(ticket.voter)
+            if registered is not None and member.public_key != registered.public_key:
+                record_duplicate_index(self._disk, ticket.voter)
 
     def _verify_request(self, signed: Signed, statement_type: type[_Statement]) -> _Statement:
         """An expired phone is registered again. Until then, it can confirm and read."""
@@ -215,11 +228,15 @@ class Routes:
         if parameters.settings:
             settings = self._history.keyring.settings.build_phone_settings(round_number + is_final)
             sections["settings"] = msgspec.json.encode(settings)
-        if round_number > status.last_decided_round:
+        is_next = round_number == parameters.after + 1
+        has_result = round_number <= status.last_decided_round
+        # The next result has that hash itself.
+        if 0 < parameters.after <= status.last_final_round and not (is_next and has_result):
+            sections["held_hash"] = self._read_decision_hash(parameters.after)
+        if not has_result:
             self._check_availability()
             self._send_body(request, 200, version, **sections)
             return
-        is_next = round_number == parameters.after + 1
         # No later final round exists to which `backlog` could skip.
         may_skip = parameters.backlog is not None and round_number >= status.last_final_round
         is_skipped = may_skip and self._results.are_labels_lost(round_number)
@@ -239,6 +256,11 @@ class Routes:
         self._collector.check_capacity()
         send_certificate: CertificateCallback = partial(self._send_certificate, request, **sections)
         self._results.collect_certificate(round_number, is_final, send_certificate)
+
+    def _read_decision_hash(self, round_number: int) -> bytes:
+        if not self._view.is_hash_cached(round_number):
+            self._results.limit_cold_read(round_number)
+        return self._view.get_decision_hash(round_number)
 
     def _handle_confirmation(self, request: _Request) -> None:
         signed = require_section(request.body.signed, "signed")

@@ -13,6 +13,8 @@ final class Body {
     static final int TRANSFER = 4;
     static final int PAYLOAD = 5;
     static final int EVIDENCE = 6;
+    static final int HELD_HASH = 10;
+    static final int REPEAT = 11;
     static final int MAX_SIZE = PayloadCodec.computeMaxSize(Task.MAX_PROBE_COUNT) + 128 * 1024;
     private static final int MAX_SECTION_COUNT = 64;
 
@@ -32,10 +34,14 @@ final class Body {
             byte[] content = reader.readBytes(size);
             if (tag == SERVER_LIST) {
                 serverLists.add(content);
-            } else if (tag >= SIGNED && tag <= EVIDENCE && sections.put(tag, content) != null) {
+            } else if (isKnown(tag) && sections.put(tag, content) != null) {
                 throw new FormatException("section " + tag + " occurs twice");
             }
         }
+    }
+
+    private static boolean isKnown(int tag) {
+        return tag >= SIGNED && tag <= EVIDENCE || tag == HELD_HASH || tag == REPEAT;
     }
 
     boolean hasSection(int tag) {

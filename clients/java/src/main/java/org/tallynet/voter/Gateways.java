@@ -41,7 +41,7 @@ final class Gateways {
      * addresses: adopting it would skip the first_replaced_round of the lists between the two.
      */
     private ServerList getAddressList() {
-        return shippedList.sequence > state.serverList.sequence ? shippedList : state.serverList;
+        return shippedList.isLaterThan(state.serverList) ? shippedList : state.serverList;
     }
 
     List<Server> listServers() {
@@ -51,13 +51,16 @@ final class Gateways {
     /** {@code query} is empty or begins with an ampersand. A null {@code body} sends a GET. */
     Answer sendRequest(Server server, String route, String query, byte[] body)
             throws IOException, ServerFailure, RoundsReplaced {
+        ServerList newestList = state.serverList;
+        int firstReplacedRound = Integer.MAX_VALUE;
         while (true) {
             if (failover.getRemainingMillis() <= 0 || failover.getRetryDelayMillis(server) > 0) {
                 throw new ServerFailure(
                         "not_sent", "the deadline or Retry-After forbids a request");
             }
-            int sequence = state.serverList.sequence;
-            String url = server.url + "/v1/" + route + "?list=" + sequence + query;
+            ServerList namedList = newestList;
+            String url = server.url + "/v1/" + route + "?list=" + namedList.sequence;
+            url += "&issued=" + namedList.issueTime + query;
             HttpsTransport.Response response;
             try {
                 response =
@@ -72,31 +75,52 @@ final class Gateways {
                 throw failure;
             }
             Body answer = new Body(response.content, body == null);
-            applyServerLists(answer.serverLists);
-            if (state.serverList.sequence - sequence < MAX_LISTS_PER_ANSWER) {
+            for (byte[] encoded : answer.serverLists) {
+                ServerList next = newestList.followList(new Signed(encoded));
+                if (next != newestList) {
+                    firstReplacedRound =
+                            Math.min(firstReplacedRound, newestList.findReplacedRound(next));
+                    newestList = next;
+                }
+            }
+            boolean isRepeated = answer.hasSection(Body.REPEAT);
+            if (newestList == namedList
+                    || answer.serverLists.size() < MAX_LISTS_PER_ANSWER && !isRepeated) {
+                storeServerList(newestList, firstReplacedRound);
+                FormatException.require(
+                        !isRepeated, "the answer asks for a repetition, and has no later list");
                 return new Answer(response.status, answer);
             }
         }
     }
 
-    private void applyServerLists(List<byte[]> encodedLists) throws IOException, RoundsReplaced {
-        for (byte[] encoded : encodedLists) {
-            Signed signed = new Signed(encoded);
-            if (new ServerList(signed.statement).sequence <= state.serverList.sequence) {
-                continue;
-            }
-            int firstReplacedRound = state.serverList.verifySuccessor(signed).firstReplacedRound;
-            if (firstReplacedRound > 0) {
-                // Before the list is stored, so that a crash repeats the call.
-                application.discardRounds(firstReplacedRound);
-                state.discardRounds(firstReplacedRound);
-            }
-            state.setServerList(signed.statement);
-            state.save();
-            if (firstReplacedRound > 0) {
-                throw new RoundsReplaced();
-            }
+    /** Only the last list is stored, since one in between may have no URL that still works. */
+    private void storeServerList(ServerList serverList, int firstReplacedRound)
+            throws IOException, RoundsReplaced {
+        if (serverList == state.serverList) {
+            return;
         }
+        boolean replacesRounds = firstReplacedRound < Integer.MAX_VALUE;
+        if (replacesRounds) {
+            // Before the list is stored, so that a crash repeats the call.
+            application.discardRounds(firstReplacedRound);
+            state.discardRounds(firstReplacedRound);
+        }
+        state.serverList = serverList;
+        state.save();
+        if (replacesRounds) {
+            throw new RoundsReplaced();
+        }
+    }
+
+    /** Returns the certificate of a round that the phone knows to be final. */
+    Signed fetchOldResult(Server server, int roundNumber)
+            throws IOException, ServerFailure, RoundsReplaced {
+        String query = "&decided=1&after=" + (roundNumber - 1);
+        Signed certificate = verifyCertificate(sendRequest(server, "state", query, null));
+        int actualRound = new Records.Result(certificate.statement).roundNumber;
+        RecordReader.checkRange("round_number", actualRound, roundNumber, roundNumber);
+        return certificate;
     }
 
     /** Returns the answer's certificate, verified under the newest list. */

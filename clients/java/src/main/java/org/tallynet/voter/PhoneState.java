@@ -6,22 +6,26 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.tallynet.voter.Records.Receipt;
 import org.tallynet.voter.Records.Result;
 
 /** What a phone stores. It is locked while it is open. An absent value is null. */
 final class PhoneState implements Closeable {
     private static final int FORMAT_VERSION = 1;
+    private static final int MAX_HASH_COUNT = 1_000;
+    // It detects another chain; signatures keep a forged one out.
+    private static final int HASH_PREFIX_SIZE = 8;
 
     private final DurableFile file;
 
     ServerList serverList;
-    private byte[] serverListStatement;
     byte[] ticket;
     boolean isRegistered;
 
     int lastFinalRound;
-    /** That of lastFinalRound, unless a recovery has replaced the round after it. */
+    /** That of lastFinalRound, unless a recovery has replaced later rounds. */
     HeldResult finalResult;
     /** Whether the application has yet to receive the labels of finalResult. */
     boolean hasUndeliveredLabels;
@@ -47,6 +51,12 @@ final class PhoneState implements Closeable {
     /** The certificates of the last violated receipt. */
     final List<byte[]> violation = new ArrayList<>();
 
+    /**
+     * By round, a prefix of the decision_hash of each final result before finalResult. Round 0 is a
+     * key until the oldest is evicted. A state of release 0.3.0 has none.
+     */
+    private final TreeMap<Integer, byte[]> hashPrefixes = new TreeMap<>();
+
     private PhoneState(DurableFile file) {
         this.file = file;
     }
@@ -54,7 +64,7 @@ final class PhoneState implements Closeable {
     static PhoneState open(File directory, byte[] shippedListStatement) throws IOException {
         PhoneState state = new PhoneState(DurableFile.open(directory, "state"));
         try {
-            state.setServerList(shippedListStatement);
+            state.serverList = new ServerList(shippedListStatement);
             byte[] networkId = state.serverList.networkId;
             byte[] content = state.file.readContent();
             if (content != null) {
@@ -70,9 +80,17 @@ final class PhoneState implements Closeable {
         }
     }
 
-    void setServerList(byte[] statement) throws FormatException {
-        serverList = new ServerList(statement);
-        serverListStatement = statement;
+    /** Returns the start of the decision_hash of a final result that was held, or null. */
+    byte[] findHashPrefix(int roundNumber) {
+        if (finalResult != null && roundNumber == lastFinalRound) {
+            return finalResult.statement.decisionHash;
+        }
+        return roundNumber == 0 ? null : hashPrefixes.get(roundNumber);
+    }
+
+    boolean hasOtherHash(int roundNumber, byte[] decisionHash) {
+        byte[] prefix = findHashPrefix(roundNumber);
+        return prefix != null && !Arrays.equals(prefix, Arrays.copyOf(decisionHash, prefix.length));
     }
 
     /** Returns the held result that {@code result} contradicts, or null. */
@@ -93,6 +111,7 @@ final class PhoneState implements Closeable {
         }
         discardOpenRound();
         if (result.statement.isFinal()) {
+            archiveFinalResult();
             finalResult = result;
             lastFinalRound = roundNumber;
             hasUndeliveredLabels = HeldResult.hasLabels(result);
@@ -101,7 +120,21 @@ final class PhoneState implements Closeable {
         }
     }
 
+    private void archiveFinalResult() {
+        if (lastFinalRound == 0) {
+            hashPrefixes.put(0, new byte[HASH_PREFIX_SIZE]);
+        } else if (finalResult != null) {
+            byte[] decisionHash = finalResult.statement.decisionHash;
+            hashPrefixes.put(lastFinalRound, Arrays.copyOf(decisionHash, HASH_PREFIX_SIZE));
+        }
+        if (hashPrefixes.size() > MAX_HASH_COUNT) {
+            hashPrefixes.pollFirstEntry();
+        }
+    }
+
+    /** Everything that belongs to a chain ends here. */
     void discardRounds(int firstRound) throws FormatException {
+        hashPrefixes.tailMap(firstRound).clear();
         if (contradiction != null && decodeResult(contradiction).roundNumber >= firstRound) {
             contradiction = null;
         }
@@ -112,7 +145,7 @@ final class PhoneState implements Closeable {
             discardOpenRound();
         }
         if (lastFinalRound >= firstRound) {
-            lastFinalRound = firstRound - 1;
+            lastFinalRound = hashPrefixes.isEmpty() ? firstRound - 1 : hashPrefixes.lastKey();
             finalResult = null;
             hasUndeliveredLabels = false;
         }
@@ -157,12 +190,16 @@ final class PhoneState implements Closeable {
             writeOptional(writer, held == null ? null : held.certificate);
             writeOptional(writer, held == null ? null : held.payload);
         }
-        writeOptional(writer, serverListStatement, ticket, votePayload);
+        writeOptional(writer, serverList.statement, ticket, votePayload);
         writeOptional(writer, voteTask == null ? null : voteTask.encode());
         writeOptional(writer, receipt, uncheckedReceipt, uncheckedResult);
         writeOptional(writer, downloadDigest, downloadPrefix, contradiction);
         writer.writeByte(violation.size());
         writeOptional(writer, violation.toArray(new byte[0][]));
+        writer.writeInteger(hashPrefixes.size());
+        for (Map.Entry<Integer, byte[]> entry : hashPrefixes.entrySet()) {
+            writer.writeInteger(entry.getKey()).writeBytes(entry.getValue());
+        }
         file.replaceContent(writer.toBytes());
     }
 
@@ -174,7 +211,7 @@ final class PhoneState implements Closeable {
         isConfirmed = reader.readFlag();
         finalResult = readHeldResult(reader);
         decidedResult = readHeldResult(reader);
-        setServerList(readOptional(reader));
+        serverList = new ServerList(readOptional(reader));
         ticket = readOptional(reader);
         votePayload = readOptional(reader);
         byte[] task = readOptional(reader);
@@ -187,6 +224,10 @@ final class PhoneState implements Closeable {
         contradiction = readOptional(reader);
         for (int count = reader.readByte(); count > 0; count--) {
             violation.add(readOptional(reader));
+        }
+        int hashCount = reader.countRemaining() > 0 ? reader.readIndex("the number of hashes") : 0;
+        for (; hashCount > 0; hashCount--) {
+            hashPrefixes.put(reader.readIndex("a round"), reader.readBytes(HASH_PREFIX_SIZE));
         }
     }
 

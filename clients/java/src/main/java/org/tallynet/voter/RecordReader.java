@@ -54,6 +54,12 @@ final class RecordReader {
         return readInteger(name, 1, Integer.MAX_VALUE);
     }
 
+    long readTime(String name) throws FormatException {
+        long value = ByteBuffer.wrap(readBytes(8)).getLong();
+        FormatException.require(value > 0, name + " is " + value + "; expected 1 to 2^63 - 1");
+        return value;
+    }
+
     byte[] readDigest() throws FormatException {
         return readBytes(DIGEST_SIZE);
     }

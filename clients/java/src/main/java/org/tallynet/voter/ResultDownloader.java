@@ -27,19 +27,70 @@ final class ResultDownloader {
     Status fetchState(Server server) throws IOException, ServerFailure, RoundsReplaced {
         Gateways.Answer answer = gateways.sendRequest(server, "state", buildQuery(), null);
         Status status = new Status(answer.body.getSection(Body.STATUS));
+        boolean hasResult = answer.body.hasSection(Body.SIGNED);
+        int servedRound =
+                hasResult
+                        ? PhoneState.decodeResult(answer.body.getSection(Body.SIGNED)).roundNumber
+                        : 0;
+        if (servedRound != state.lastFinalRound + 1 && state.contradiction == null) {
+            verifyHeldResult(server, answer.body, status);
+        }
         if (state.contradiction != null) {
             return status;
         }
-        if (answer.body.hasSection(Body.SIGNED)) {
+        if (hasResult) {
             acceptResult(gateways.verifyCertificate(answer), answer.body);
         } else if (state.decidedResult != null
                 || status.lastFinalRound != state.lastFinalRound
                 || status.lastDecidedRound != state.lastFinalRound) {
             throw new ServerFailure(
                     "stale", "no result after round " + state.lastFinalRound
-                            + ", with last_decided_round " + status.lastDecidedRound);
+                            + ", with last_decided_round " + status.lastDecidedRound
+                            + ". If a restore has removed rounds from all servers, "
+                            + describeRemedy(status.lastDecidedRound + 1));
         }
         return status;
+    }
+
+    /** Compares the last final result with the servers' one, which the answer does not certify. */
+    private void verifyHeldResult(Server server, Body body, Status status)
+            throws IOException, ServerFailure, RoundsReplaced {
+        int roundNumber = state.lastFinalRound;
+        if (state.findHashPrefix(roundNumber) == null || roundNumber > status.lastFinalRound) {
+            return;
+        }
+        if (!body.hasSection(Body.HELD_HASH)
+                || state.hasOtherHash(roundNumber, body.getSection(Body.HELD_HASH))) {
+            compareResult(gateways.fetchOldResult(server, roundNumber));
+        }
+    }
+
+    /** Returns whether the verified {@code certificate} fits all that the phone has held. */
+    private boolean compareResult(Signed certificate) throws IOException, ServerFailure {
+        Result result = new Result(certificate.statement);
+        if (state.findContradicted(result) != null) {
+            state.contradiction = certificate.encoded;
+            state.save();
+            return false;
+        }
+        checkHash(result.roundNumber - 1, result.previousDecisionHash);
+        checkHash(result.roundNumber, result.decisionHash);
+        return true;
+    }
+
+    /** The phone has no certificate of that round as evidence. */
+    private void checkHash(int roundNumber, byte[] decisionHash) throws ServerFailure {
+        if (state.hasOtherHash(roundNumber, decisionHash)) {
+            throw new ServerFailure(
+                    "other_result",
+                    "the phone has stored another result of round " + roundNumber + "; "
+                            + describeRemedy(roundNumber));
+        }
+    }
+
+    private static String describeRemedy(int roundNumber) {
+        return "the operator must run `tallynet gateway publish --first-replaced-round` with "
+                + roundNumber + " or less";
     }
 
     private String buildQuery() {
@@ -55,12 +106,10 @@ final class ResultDownloader {
     }
 
     private void acceptResult(Signed certificate, Body body) throws IOException, ServerFailure {
-        Result result = new Result(certificate.statement);
-        if (state.findContradicted(result) != null) {
-            state.contradiction = certificate.encoded;
-            state.save();
+        if (!compareResult(certificate)) {
             return;
         }
+        Result result = new Result(certificate.statement);
         int nextRound = state.lastFinalRound + 1;
         boolean maySkip = backlog > 0 && result.isFinal();
         RecordReader.checkRange(

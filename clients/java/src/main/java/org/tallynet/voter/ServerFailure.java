@@ -13,7 +13,7 @@ final class ServerFailure extends Exception {
             Arrays.asList(
                     "invalid_request", "wrong_network", "invalid_signature", "invalid_ticket",
                     "other_key", "revoked", "wrong_task", "other_result", "too_large",
-                    "labels_lost");
+                    "labels_lost", "other_list");
 
     final String code;
     final int retryAfterSeconds;

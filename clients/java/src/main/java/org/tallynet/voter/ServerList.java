@@ -2,13 +2,18 @@ package org.tallynet.voter;
 
 import static org.tallynet.voter.FormatException.require;
 
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** The servers whose quorum a phone trusts, and the key that signs the next list. */
 final class ServerList {
     private static final int OPERATOR_SIGNER = 0;
+    private static final int MIN_LINEAGE_SIZE = 12;
 
     static final class Server {
         final int index;
@@ -31,8 +36,14 @@ final class ServerList {
     final List<Server> servers = new ArrayList<>();
     final byte[] tlsRoot;
     final int minimumLabelVotes;
+    final byte[] statement;
+    /** 0 if the list has no lineage. */
+    final long issueTime;
+    /** The list_id and first_round of each replacement in the lineage. */
+    private final Set<Map.Entry<Long, Integer>> replacements = new HashSet<>();
 
     ServerList(byte[] statement) throws FormatException {
+        this.statement = statement;
         RecordReader reader = new RecordReader(statement);
         reader.readContext("TLY1LIST");
         networkId = reader.readDigest();
@@ -45,7 +56,21 @@ final class ServerList {
         }
         tlsRoot = reader.readBlob();
         minimumLabelVotes = reader.readPositive("minimum_label_votes");
+        boolean hasLineage = reader.countRemaining() >= MIN_LINEAGE_SIZE;
+        issueTime = hasLineage ? readLineage(new RecordReader(reader.readBlob())) : 0;
         RecordReader.checkRange("quorum", quorum, (3 * servers.size() + 4) / 5, servers.size());
+    }
+
+    /** Returns its issue_time. */
+    private long readLineage(RecordReader reader) throws FormatException {
+        long time = reader.readTime("issue_time");
+        for (int count = reader.readByte() << 8 | reader.readByte(); count > 0; count--) {
+            RecordReader fields = new RecordReader(reader.readBlob());
+            replacements.add(
+                    new AbstractMap.SimpleImmutableEntry<>(
+                            fields.readTime("list_id"), fields.readPositive("first_round")));
+        }
+        return time;
     }
 
     private void addServer(Server server) throws FormatException {
@@ -62,13 +87,53 @@ final class ServerList {
         servers.add(server);
     }
 
+    boolean isLaterThan(ServerList other) {
+        boolean comparesTimes = issueTime > 0 && other.issueTime > 0 || sequence == other.sequence;
+        return comparesTimes ? issueTime > other.issueTime : sequence > other.sequence;
+    }
+
     /** Returns the list in {@code signed} if it is the successor of this one. */
     ServerList verifySuccessor(Signed signed) throws FormatException {
-        ServerList next = new ServerList(signed.statement);
-        require(Arrays.equals(next.networkId, networkId), "the server list has another network_id");
+        ServerList next = verifySignature(signed);
         require(
                 next.sequence - 1 == sequence,
                 "server list " + next.sequence + " does not follow list " + sequence);
+        return next;
+    }
+
+    /**
+     * Returns the list that a phone with this one holds after {@code signed}. Beside a successor,
+     * it adopts any later list with a lineage: the servers may have lost this one.
+     */
+    ServerList followList(Signed signed) throws FormatException {
+        ServerList next = new ServerList(signed.statement);
+        if (next.sequence - 1 != sequence && !next.isLaterThan(this)) {
+            return this;
+        }
+        return next.issueTime == 0 ? verifySuccessor(signed) : verifySignature(signed);
+    }
+
+    /**
+     * Returns the first round that a phone discards when it adopts {@code next}, or {@link
+     * Integer#MAX_VALUE}. The chains of two lists can differ from each replacement on that only one
+     * of them has.
+     */
+    int findReplacedRound(ServerList next) {
+        Set<Map.Entry<Long, Integer>> unshared = new HashSet<>(next.replacements);
+        if (issueTime > 0 && next.issueTime > 0) {
+            unshared.addAll(replacements);
+            unshared.removeIf(
+                    item -> replacements.contains(item) && next.replacements.contains(item));
+        } else {
+            unshared.removeIf(item -> next.sequence - 1 == sequence || item.getKey() <= sequence);
+        }
+        int firstRound = next.firstReplacedRound > 0 ? next.firstReplacedRound : Integer.MAX_VALUE;
+        return unshared.stream().map(Map.Entry::getValue).reduce(firstRound, Math::min);
+    }
+
+    private ServerList verifySignature(Signed signed) throws FormatException {
+        ServerList next = new ServerList(signed.statement);
+        require(Arrays.equals(next.networkId, networkId), "the server list has another network_id");
         require(
                 signed.isSignedBy(OPERATOR_SIGNER, operatorKey),
                 "server list " + next.sequence + " lacks the operator's signature");
