@@ -21,8 +21,10 @@ from tallynet.voter_protocol.statements import (
     Confirmation,
     DecidedResult,
     FinalResult,
+    Lineage,
     Participation,
     Receipt,
+    Replacement,
     Server,
     ServerList,
     Task,
@@ -336,6 +338,40 @@ def generate_server_lists():
         yield name, {"previous": sign_as("operator", previous), "next": signed, "valid": is_valid}
 
 
+def generate_list_changes():
+    def build_list(sequence, issue_time, first_round=0, replacements=()):
+        entries = [*replacements, *([(issue_time, first_round)] if first_round else [])]
+        lineage = Lineage(issue_time, tuple(Replacement(*entry) for entry in entries))
+        return replace(LIST, sequence=sequence, first_replaced_round=first_round, lineage=lineage)
+
+    held, plain = build_list(4, 2_000, 0, [(1_000, 5)]), replace(LIST, sequence=4)
+    cases = {
+        "successor": (held, build_list(5, 3_000, 0, [(1_000, 5)]), True, 0),
+        "successor with an earlier time": (held, build_list(5, 1_500, 0, [(1_000, 5)]), True, 0),
+        "successor without a lineage": (held, replace(LIST, sequence=5), True, 0),
+        "shared replacement": (held, build_list(3, 3_000, 9, [(1_000, 5)]), True, 9),
+        "lost replacement": (held, build_list(2, 3_000, 9), True, 5),
+        "skipped replacement": (held, build_list(7, 3_000, 0, [(1_000, 5), (2_500, 3)]), True, 3),
+        "earlier time": (held, build_list(9, 1_999, 1), False, 0),
+        "same list": (held, held, False, 0),
+        "first lineage": (plain, build_list(5, 3_000, 0, [(2, 1)]), True, 0),
+        "first lineage, same sequence": (plain, build_list(4, 3_000, 8, [(2, 1)]), True, 8),
+        "first lineage, lower sequence": (plain, build_list(3, 3_000, 8), False, 0),
+    }
+    for name, (previous, content, is_adopted, first_round) in cases.items():
+        lists = {"previous": sign_as("operator", previous), "next": sign_as("operator", content)}
+        verdict = {"valid": True, "is_adopted": is_adopted, "first_discarded_round": first_round}
+        yield name, lists | verdict
+    for name, signed in {
+        "signed by servers": certify_statement(build_list(2, 3_000)),
+        "other network": sign_as(
+            "operator", replace(build_list(2, 3_000), network_id=OTHER_NETWORK)
+        ),
+        "gap without a lineage": sign_as("operator", replace(LIST, sequence=6)),
+    }.items():
+        yield name, {"previous": sign_as("operator", held), "next": signed, "valid": False}
+
+
 def generate_contradictions():
     other = replace(FINAL, decision_hash=hash_text("other"))
     second = replace(other, round_number=2, previous_decision_hash=DECIDED.decision_hash)
@@ -432,6 +468,7 @@ def write_files(output_directory):
         generate_payloads,
         generate_certificates,
         generate_server_lists,
+        generate_list_changes,
         generate_contradictions,
         generate_receipts,
         generate_visit,

@@ -126,6 +126,15 @@ def test_server_list(case):
         assert actual == parse_list(case["next"])
 
 
+@parametrize_cases("list_changes")
+def test_list_change(case):
+    with expect_verdict(case, VerificationError):
+        held = parse_list(case["previous"])
+        actual, first_round = certificates.follow_lists(held, [parse_signed(case["next"])])
+        assert (actual is not held) == (case["is_adopted"] == "1")
+        assert first_round == int(case["first_discarded_round"])
+
+
 @parametrize_cases("contradictions")
 def test_contradiction(case):
     held, received = parse_result(case["held"]), parse_result(case["received"])

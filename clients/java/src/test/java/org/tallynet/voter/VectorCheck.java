@@ -67,6 +67,13 @@ public final class VectorCheck {
             case "server_lists.txt":
                 getList("previous").verifySuccessor(new Signed(getBytes("next")));
                 break;
+            case "list_changes.txt":
+                ServerList previous = getList("previous");
+                ServerList next = previous.followList(new Signed(getBytes("next")));
+                int firstRound = next == previous ? 0 : previous.findReplacedRound(next);
+                expectValue("is_adopted", next != previous);
+                expectValue("first_discarded_round", firstRound % Integer.MAX_VALUE);
+                break;
             case "contradictions.txt":
                 Result held = new Result(getBytes("held"));
                 expectValue("is_contradiction", new Result(getBytes("received")).contradicts(held));
