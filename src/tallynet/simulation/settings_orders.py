@@ -9,6 +9,7 @@ from tallynet.simulation.simulation import Simulation
 
 _SEQUENCE_STEP = 1_000  # `ListPublisher` takes the sequences in between
 _MEAN_INTERVAL_SECONDS = 6.0
+_RESTORE_INTERVAL_SECONDS = 30.0
 _UPGRADED_FRACTION = 0.9  # of the processes
 _VALUES: dict[str, list[float]] = {
     "minimum_label_votes": [1, 1, 2, 3, 0],  # 0 is out of range, so a `Final` refuses it
@@ -46,6 +47,7 @@ class SettingsOperator:
         self._simulation = simulation
         self._random = Random(f"orders {simulation.scenario.seed}")
         self._sequence = 0
+        self._contents: dict[bytes, bytes] = {}  # of the uploaded files, by digest
         self._next_version = simulation.scenario.genesis.settings.cluster_version + 1
         self._values = _VALUES | {"cluster_version": [self._next_version]}
 
@@ -63,6 +65,25 @@ class SettingsOperator:
             is_outdated = self._random.random() >= _UPGRADED_FRACTION
             process.peer.versions.newest_version = self._next_version - is_outdated
 
+    def _restore_task_file(self) -> None:
+        """Run `task restore` if no running server has the announced file, as the status asks."""
+        simulation = self._simulation
+        simulation.scheduler.call_later(_RESTORE_INTERVAL_SECONDS, self._restore_task_file)
+        file, servers = (
+            simulation.chain.keyring.settings.announced_task,
+            simulation.chain.epoch.registry.servers,
+        )
+        processes = [
+            p for p in simulation.list_processes() if p.index in servers and p.peer.is_ready
+        ]
+        if file is None or any(
+            p.peer.task_files.store.get_size(file.file_digest) for p in processes
+        ):
+            return
+        for process in processes[:1]:
+            content = self._contents[file.file_digest]
+            upload_task(process, content, file.task.probe_count, file.task.class_count)
+
     def _submit_order(self) -> None:
         simulation, random = self._simulation, self._random
         processes = [p for p in simulation.list_processes() if not p.phone and p.peer.is_ready]
@@ -77,6 +98,9 @@ class SettingsOperator:
             content = random.randbytes(random.choice([1, 3_000, 70_000]))
             sizes = random.choice([1, 3, 12, 300]), random.choice([2, 5, 32_000])
             changes = upload_task(process, content, *sizes)
+            if not self._contents:
+                simulation.scheduler.call_later(_RESTORE_INTERVAL_SECONDS, self._restore_task_file)
+            self._contents[hashlib.sha256(content).digest()] = content
         order = simulation.sign_change(build_settings_order(changes, self._sequence))
         simulation.hooks.add_note(f"peer {process.index} gets order {order.sequence}: {changes}")
         process.add_event("order", process.peer.requests.submit_key_orders, [order])
