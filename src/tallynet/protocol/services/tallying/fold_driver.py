@@ -50,7 +50,7 @@ class FoldDriver:
         self._unstored_rounds: list[int] = []  # the final ones without a recorded sum
         self._sums: dict[int, Sum] = {}  # by round
         self._recording_time = math.inf
-        self._omission_height: int | None = None  # its decision omits sums because of restarts
+        self._omitted_round = 0  # a decision has omitted the sums up to it, because of restarts
 
     def handle_new_height(self) -> None:
         self._height_time, self._start_time, self._is_started = self._clock.now, None, False
@@ -72,7 +72,7 @@ class FoldDriver:
         `restarted` has each server whose process may have started during this height.
         """
         if self._sums and not are_receipts_reliable(self._history, restarted):
-            self._omission_height = self._history.height
+            self._omitted_round = self._history.last_final_round
             return ()
         return tuple(stored for _, stored in sorted(self._sums.items()))
 
@@ -109,13 +109,13 @@ class FoldDriver:
                 self._recording_time = min(self._recording_time, self._clock.now + delay)
 
     def _has_waited(self, round_number: int) -> bool:
-        """Return whether the last decision was due to record the round's sum, and has omitted it.
+        """Return whether a decision was due to record the round's sum, and has omitted it.
 
         Of another proposer's checkpoints only the first counts, or empty ones could starve a round.
         Half of the delay suffices, since that proposer's clock may run faster than this one.
         """
         history, delay = self._history, self._timing.checkpoint_delay_seconds
-        if self._omission_height == history.height - 1:
+        if round_number <= self._omitted_round:
             return True
         is_late = self._height_time >= self._blobs.gate.get_final_time(round_number) + delay / 2
         return is_late and history.height == history.epoch.round_height + 1
