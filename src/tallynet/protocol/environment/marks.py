@@ -81,6 +81,7 @@ class Mark(enum.Enum):
     LABELS_ELECTED_AGAIN = enum.auto()
     BLOB_REPAIRED = enum.auto()
     REPAIR_ABANDONED = enum.auto()
+    MANIFEST_TOO_LARGE = enum.auto()
     SLICE_UNDECODABLE = enum.auto()
     UNADMITTED_VOTE_SUBTRACTED = enum.auto()
     # The others need a peer that does not follow the protocol.

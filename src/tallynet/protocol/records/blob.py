@@ -16,13 +16,14 @@ from msgspec import Meta
 from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT, decode_fragments, select_fragments
 from tallynet.tally.vector import DecodeError, split_range
 
-MAX_BLOB_BYTES = 2**18
+MAX_BLOB_BYTES = 2**18  # of a part's blob, and of a manifest before cluster version 8
+MAX_MANIFEST_BYTES = 2**25  # for about 70 billion entries
 BLOB_HASH_BYTES = 32
 DATA_FRAGMENT_COUNT = 24
 FRAGMENT_INDICES = range(DATA_FRAGMENT_COUNT, MAXIMUM_FRAGMENT_COUNT)
 WHOLE_INDEX = MAXIMUM_FRAGMENT_COUNT
 WHOLE = bytes([WHOLE_INDEX])
-MAX_SHARE_BYTES = MAX_BLOB_BYTES + 2 * DATA_FRAGMENT_COUNT  # with the padding of each fragment
+MAX_SHARE_BYTES = MAX_MANIFEST_BYTES + 2 * DATA_FRAGMENT_COUNT  # with each fragment's padding
 
 BlobHash = Annotated[bytes, Meta(min_length=BLOB_HASH_BYTES, max_length=BLOB_HASH_BYTES)]
 ShareIndices = Annotated[bytes, Meta(min_length=1, max_length=DATA_FRAGMENT_COUNT)]

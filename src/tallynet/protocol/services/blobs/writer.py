@@ -12,12 +12,14 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.transfer_gate import RoundPhase, TransferGate
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.blobs import BlobReceipt, StoreBlob
 from tallynet.protocol.placement.keepers import MAX_SMALL_GROUP_SIZE, Shares
 from tallynet.protocol.placement.placement import count_required_fragments
 from tallynet.protocol.records.blob import (
     MAX_BLOB_BYTES,
+    MAX_MANIFEST_BYTES,
     WHOLE,
     encode_blob,
     hash_blob,
@@ -26,6 +28,7 @@ from tallynet.protocol.records.blob import (
 )
 from tallynet.protocol.services.blobs.chunks import TransferWindows, cut_chunk
 from tallynet.protocol.services.blobs.store import BlobStore
+from tallynet.protocol.versions import VERSION_8
 
 MESSAGE_OVERHEAD_BYTES = 128  # on the wire, with the hash and the packet's headers
 MAX_CHUNK_COUNT = 64  # unanswered ones, however small: a keeper fsyncs a file for each share
@@ -70,7 +73,10 @@ class BlobWriter:
 
     def store_blob(self, round_number: int, data: bytes, is_manifest: bool) -> bool:
         """Return whether enough of this height's keepers have fsynced `data`. Repeat until then."""
-        assert len(data) <= MAX_BLOB_BYTES
+        is_upgraded = self._history.epoch.settings.cluster_version >= VERSION_8
+        if len(data) > (MAX_MANIFEST_BYTES if is_upgraded else MAX_BLOB_BYTES):
+            self._outbox.count_mark(Mark.MANIFEST_TOO_LARGE)  # the round keeps its votes
+            return False
         if not self._is_round_needed(round_number):
             return False
         if (write := self._writes.get((round_number, data))) is None:
