@@ -329,7 +329,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-800: phones never vote again after a recovery has undone a task switch](bugs/hang-800-recovery-undoes-a-task-switch.md)
 - [hang-801: partial links of many servers cause one renewal after another](bugs/hang-801-renewals-under-partial-links.md)
 - [hang-820: changing absences starve a server's removal](bugs/hang-820-changing-absences-starve-a-removal.md)
+- [hang-900: a sum that a checkpoint had omitted waited for the whole delay again](bugs/hang-900-omitted-sum-waits-again.md)
+- [history-4, history-5: a holder's crashes made an abort give up intact votes](bugs/history-4-holder-stops-count-as-failed-recoveries.md)
 - [leads-3: deleted blobs counted as redundant](bugs/leads-3-deleted-blobs-count-as-redundant.md)
+- [leads-5: an abort gave up a vote because its holders had returned](bugs/leads-5-returned-holders-count-as-polled.md)
 - [leads-6: labels and a tally were reported as lost, and became readable 16 s later](bugs/leads-6-lost-before-election.md)
 - [leads-7: the status was null while one server had the only copy of an announced task](bugs/leads-7-announced-file-not-missing.md)
 - [leads-9: a killed backup left the key and the votes in a hidden directory](bugs/leads-9-killed-backup-leaves-key.md)
@@ -408,6 +411,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [learn-301: the letters of `Quenvark!92` reached other phones](bugs/learn-301-password-letters-are-published.md)
 - [learn-302: suggestions were misspelled or fragments, and right prefixes found nothing](bugs/learn-302-misspelled-suggestions.md)
 - [learn-303: half a character disabled the whole private text](bugs/learn-303-damaged-line-disables-text.md)
+- [limits-1: a large tally ended each proposer in turn](bugs/limits-1-large-manifest-ends-proposers.md)
 - [limits-4: a permission for an index of 10,000,000 or more was refused](bugs/limits-4-permission-of-a-high-index.md)
 - [min-1: a cut-off 20% of the registry finalized the open round](bugs/min-1-minority-finalizes.md)
 - [min-2: after a removal, a cut-off minority finalized round after round](bugs/min-2-minority-by-removals.md)

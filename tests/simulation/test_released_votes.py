@@ -14,7 +14,6 @@ from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
-from tallynet.protocol.roles.proposer.releases import MAX_RECOVERY_COUNT
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.phases import ROUND_TIMEOUT_SECONDS
 from tallynet.simulation.reference import hash_integers
@@ -114,7 +113,9 @@ def test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together():
 
     assert simulation.wait_for_round(1, 600).counted.keys() >= set(others)
     assert len(voters) > 3 and voters <= set(list_recovered_voters(simulation))
-    assert len(list_abort_reasons(simulation)) <= 1 + MAX_RECOVERY_COUNT
+    outcomes = [decision.outcome for decision in simulation.chain.decisions]
+    releases = (release for item in outcomes for release in getattr(item, "released", ()))
+    assert [set(release.abandoned) for release in releases if release.abandoned] == [voters]
 
 
 @pytest.mark.xfail(

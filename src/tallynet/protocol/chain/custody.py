@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import islice
 
 from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.chain.released_votes import MAX_RECOVERY_COUNT, list_recoveries
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.repairers import REPAIRER_CHOICE_COUNT
 from tallynet.protocol.records.batch import Batch
@@ -44,6 +45,12 @@ class Custody:
         if (cell := self._epoch.layout.get_cell(voter)) is None:
             return False
         return peer in cell.rule.members or peer in self.iterate_successors(cell)
+
+    def has_exhausted_recoveries(self, voter: int) -> bool:
+        """Return whether the open round has recovered the vote `MAX_RECOVERY_COUNT` times."""
+        history, height = self._history, self._epoch.height
+        is_released = height in history.epoch.ledger.released
+        return is_released and len(list_recoveries(history, height, voter)) >= MAX_RECOVERY_COUNT
 
     def iterate_successors(self, cell: Cell, first_index: int = 0) -> Iterator[int]:
         """Yield some repairers for each absent holder, starting with the fragment `first_index`.

@@ -14,8 +14,21 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.placement.released_layout import ReleasedCell
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import Admissions, compute_closed_set_checksum
-from tallynet.protocol.records.decision import Abort
+from tallynet.protocol.records.decision import Abort, Checkpoint, Decision
 from tallynet.protocol.records.inventory import Inventory, StoredVote
+
+# Of a vote whose fragments are corrupt, while another of its holders may have failed for good.
+MAX_RECOVERY_COUNT = 3
+
+
+def list_recoveries(history: History, height: int, voter: int) -> list[Decision]:
+    """Return the checkpoints that have recovered the vote that `voter` has cast at `height`."""
+    return [
+        decision
+        for decision in map(history.get_decision, range(height, history.height))
+        if isinstance(outcome := decision.outcome, Checkpoint)
+        and any(batch.height == height and voter in batch.vote_ids for batch in outcome.recovered)
+    ]
 
 
 class ReleasedVotes:

@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.current_keepers import has_server_majority
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
@@ -13,7 +13,7 @@ from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, AbortCau
 from tallynet.protocol.records.ledger import Ledger
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.loss_reports import Loss, LossKind
-from tallynet.protocol.roles.proposer.releases import plan_releases
+from tallynet.protocol.roles.proposer.releases import LossVerdict, plan_releases
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.services.membership.removal_policy import FleetState
@@ -52,6 +52,7 @@ class AbortPolicy:
         self._waiting_time = math.inf  # since when votes wait on this side of a split
         self._confirmed: Abort | None = None
         self._losses: list[Loss] = []  # as of the confirmation
+        self._verdict = LossVerdict(NO_PEERS)  # the same
 
     @property
     def is_confirmed(self) -> bool:
@@ -109,6 +110,7 @@ class AbortPolicy:
             losses, is_timeout = self._supervisor.losses, abort.cause is AbortCause.TALLY_TIMEOUT
             list_losses = losses.list_losses if is_timeout else losses.list_proven_losses
             self._confirmed, self._losses = abort, list_losses(LossKind.VOTES)
+            self._verdict = LossVerdict(fleet.reachable, self._compute_expiry_age())
             self._supervisor.begin_checkpoint()
 
     def build_abort(self, ledger: Ledger, reachable: PeerSet) -> Abort | None:
@@ -118,9 +120,15 @@ class AbortPolicy:
             return None
         closed = supervisor.build_batch()
         abort = plan_releases(
-            self._confirmed, self._history, ledger, closed, self._losses, reachable
+            self._confirmed, self._history, ledger, closed, self._losses, reachable, self._verdict
         )
         return replace(abort, drops_sum=abort.drops_sum and ledger.sum == self._epoch.ledger.sum)
+
+    def _compute_expiry_age(self) -> float:
+        """A round that could close waits one tally timeout for holders that keep failing."""
+        if not self._supervisor.has_enough_votes:
+            return -math.inf
+        return self._supervisor.quorum_age_seconds - self._timing.tally_timeout_seconds
 
     def _can_replace_recovery(self, reachable: PeerSet) -> bool:
         """Return whether the round waits only to store votes that their voters can send again.

@@ -1,19 +1,26 @@
 """Which cells an `Abort` releases: those that cannot be closed or counted, and no other."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.released_votes import MAX_RECOVERY_COUNT, list_recoveries
 from tallynet.protocol.records.batch import Batch, Release
 from tallynet.protocol.records.decision import Abort, AbortCause, Checkpoint
 from tallynet.protocol.records.ledger import Ledger, release_batches
 from tallynet.protocol.roles.proposer.loss_reports import Loss
 
-# Of one vote. Its fragments may be corrupt, while another of its holders has failed for good.
-MAX_RECOVERY_COUNT = 3
+
+class LossVerdict(NamedTuple):
+    """What the proposer knew when it confirmed the losses. A holder can return after that."""
+
+    reachable: PeerSet
+    expiry_age_seconds: float = -math.inf  # recoveries that began up to this quorum age have ended
 
 
 def plan_releases(
@@ -23,20 +30,21 @@ def plan_releases(
     closed: Batch,
     losses: Iterable[Loss],
     reachable: PeerSet,
+    verdict: LossVerdict,
 ) -> Abort:
     """`ledger` has the decision's sum, and `closed` the cells of this height that have closed."""
     abandoned: dict[int, PeerSet] = defaultdict(PeerSet)  # by height
     if abort.cause in (AbortCause.TALLY_TIMEOUT, AbortCause.LOST_LABELS):  # no cell is singled out
         # The poll can reach a holder that no executor reaches. Each recovery would then time out.
         for loss in losses:
-            abandoned[loss.height] |= _find_futile_voters(history, ledger, loss, reachable)
+            abandoned[loss.height] |= _find_futile_voters(history, ledger, loss, verdict)
         released = (replace(r, abandoned=abandoned[r.height]) for r in release_batches(ledger))
         return replace(abort, released=tuple(released))
     epoch = history.epoch
     cells: dict[int, PeerSet] = defaultdict(PeerSet)  # by height
     for loss in losses:
         cells[loss.height] |= PeerSet.from_indices([loss.cell_index])
-        abandoned[loss.height] |= _find_futile_voters(history, ledger, loss, reachable)
+        abandoned[loss.height] |= _find_futile_voters(history, ledger, loss, verdict)
         # Its fragments are corrupt, so each inventory would show the vote.
         if loss.voter is not None and not _find_silent_holders(history, loss):
             abandoned[loss.height] |= PeerSet.from_indices([loss.voter])
@@ -64,9 +72,9 @@ def plan_releases(
 
 
 def _find_futile_voters(
-    history: History, ledger: Ledger, loss: Loss, reachable: PeerSet
+    history: History, ledger: Ledger, loss: Loss, verdict: LossVerdict
 ) -> PeerSet:
-    """Return those whose votes another recovery would list, and no executor would get.
+    """Return the recovered votes whose holders have kept the round waiting for too long.
 
     A report names one vote. If too few holders have answered, it applies to the whole cell.
     """
@@ -76,16 +84,27 @@ def _find_futile_voters(
     if (cell := layout.get_cell(loss.voter)) is None:
         return NO_PEERS
     # Otherwise a holder that the poll misses too may have stopped since the last recovery.
-    polled_count = len(silent & reachable & cell.rule.members)
-    is_polled = silent <= reachable or polled_count >= layout.slice_count
-    recovery_count = _count_recoveries(history, loss)
-    if not is_polled and recovery_count < MAX_RECOVERY_COUNT:
+    polled_count = len(silent & verdict.reachable & cell.rule.members)
+    is_polled = silent <= verdict.reachable or polled_count >= layout.slice_count
+    if not (is_polled or _has_recovery_expired(history, loss.height, loss.voter, verdict)):
         return NO_PEERS
-    # A substitute has a second fragment. One more recovery shows whether the other votes need it.
-    fragments_per_holder = 2 if not is_polled and recovery_count == MAX_RECOVERY_COUNT else 1
+    fragments_per_holder = 1 if is_polled else 2  # a substitute has a second fragment
     if fragments_per_holder * len(cell.rule.members - silent) >= layout.slice_count:
         return PeerSet.from_indices([loss.voter])
     return ledger.find_batch_voters(loss.height) & cell.voters
+
+
+def _has_recovery_expired(history: History, height: int, voter: int, verdict: LossVerdict) -> bool:
+    """Count only recoveries after the round had enough other votes, since no other delays it.
+
+    Several must have failed, so that a proposer with a wrong clock cannot end the first.
+    """
+    ages = [
+        decision.quorum_age_ms / 1000
+        for decision in list_recoveries(history, height, voter)
+        if isinstance(decision.outcome, Checkpoint) and decision.outcome.straggler_age_ms
+    ]
+    return len(ages) >= MAX_RECOVERY_COUNT and ages[0] <= verdict.expiry_age_seconds
 
 
 def _find_silent_holders(history: History, loss: Loss) -> PeerSet:
@@ -100,12 +119,6 @@ def _is_holder(history: History, loss: Loss, voter: int) -> bool:
         return False
     cell = history.load_released_layout(loss.height).get_cell(voter)
     return cell is not None and voter in cell.rule.members
-
-
-def _count_recoveries(history: History, loss: Loss) -> int:
-    outcomes = (history.get_decision(h).outcome for h in range(loss.height, history.height))
-    checkpoints = (outcome for outcome in outcomes if isinstance(outcome, Checkpoint))
-    return sum(_has_recovered_vote(checkpoint.recovered, loss) for checkpoint in checkpoints)
 
 
 def _has_recovered_vote(batches: Iterable[Batch], loss: Loss) -> bool:

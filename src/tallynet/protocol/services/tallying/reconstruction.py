@@ -12,7 +12,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.saved_vote import read_saved_vote
 from tallynet.protocol.chain.vote_slices import build_fragments, decode_vote, rebuild_slices
 from tallynet.protocol.environment.detector import FailureDetector
@@ -277,6 +277,9 @@ class FragmentReconstruction:
     def _request_fragments(self, rebuild: Rebuild) -> None:
         if rebuild.vote is None and rebuild.silent_sources is not None:
             owners = self._find_unheard_owners(rebuild)
+            is_corrupt = len(rebuild.fragments) >= rebuild.cell.slice_count
+            if is_corrupt and self._store.custody.has_exhausted_recoveries(rebuild.voter):
+                owners = NO_PEERS  # the holders that made it recoverable have answered
             # A voter that is reachable is asked by the requester, and reports its own failure.
             is_asked = rebuild.voter in owners & self._store.epoch.registry.acceptors
             if not (is_asked and self._detector.watch_peer(rebuild.voter)):

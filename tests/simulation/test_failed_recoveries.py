@@ -1,0 +1,97 @@
+"""A recovered vote is given up only if it is corrupt, or has delayed its round for 300 s."""
+
+from tallynet.protocol.chain.released_votes import MAX_RECOVERY_COUNT
+from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
+from tests.simulation.support import (
+    PROMPT_CHANGES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    list_abort_reasons,
+    list_recovered_voters,
+    run_round,
+    start_fleet,
+    start_peers,
+    synchronize_unix_clocks,
+)
+
+
+def release_vote(simulation, servers, voter):
+    """Stop the holders of an acknowledged vote. Return them, and the other servers."""
+    holders = simulation.chain.epoch.layout.get_cell(voter).holders
+    others = [peer for peer in servers if peer not in holders]
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter, *holders])
+    admit_votes(simulation, others[:1])
+    simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
+    return holders, others
+
+
+def fail_recovery(simulation, holder, voter):
+    """`holder` answers the poll, and stops before it has supplied a fragment."""
+    chain, count = simulation.chain, list_recovered_voters(simulation).count(voter)
+    attempt = chain.epoch.attempt
+    simulation.network.lost_types = {FragmentsReply, TaskResult}
+    simulation.start_peers([holder])
+    simulation.wait_until(
+        lambda: list_recovered_voters(simulation).count(voter) > count,
+        TIMEOUT_SECONDS,
+        "the recovery",
+    )
+    simulation.stop_peers([holder])
+    simulation.network.lost_types = set()
+    simulation.wait_until(lambda: chain.epoch.attempt > attempt, TIMEOUT_SECONDS, "the abort")
+
+
+def is_abandoned(simulation, voter):
+    return any(voter in voters for voters in simulation.chain.epoch.ledger.abandoned.values())
+
+
+def test_vote_counts_after_its_holder_has_stopped_during_many_recoveries():
+    """history-4, history-5"""
+    simulation, servers, (voter,) = start_fleet(10, 1, holders_per_cell=3)
+    holders, _ = release_vote(simulation, servers, voter)
+    for _ in range(MAX_RECOVERY_COUNT + 3):
+        fail_recovery(simulation, holders[0], voter)
+        simulation.scheduler.advance_time(60)
+    start_peers(simulation, holders)
+
+    assert voter in run_round(simulation, servers).counted
+
+
+def test_holder_that_stops_in_each_recovery_delays_a_complete_round_for_the_tally_timeout(
+    monkeypatch,
+):
+    simulation, servers, (voter,) = start_fleet(15, 1, holders_per_cell=3)
+    synchronize_unix_clocks(simulation, monkeypatch)
+    holders, others = release_vote(simulation, servers, voter)
+    admit_votes(simulation, others[:-1])  # each attempt waits for the last one
+    start_time = simulation.scheduler.now
+    while not is_abandoned(simulation, voter):
+        fail_recovery(simulation, holders[0], voter)
+
+    assert 1 <= (simulation.scheduler.now - start_time) / PROMPT_CHANGES.tally_timeout_seconds < 1.5
+    simulation.start_peers(holders[:1])
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() >= set(others[:-1])
+
+
+def test_corrupt_vote_is_given_up_although_another_holder_never_returns():
+    simulation, servers, (voter,) = start_fleet(10, 1, holders_per_cell=3)
+    holder = simulation.chain.epoch.layout.get_cell(voter).holders[-1]
+
+    def corrupt_fragments(_, destination, frame):
+        for message in frame if destination == holder else ():
+            if type(message) is StoreFragments:
+                message.fragments[:] = [
+                    item._replace(data=b"\xff" * 20) if item.voter == voter else item
+                    for item in message.fragments
+                ]
+
+    simulation.hooks.on_send.insert(0, corrupt_fragments)
+    _, others = release_vote(simulation, servers, voter)
+    simulation.start_peers([holder])
+    simulation.scheduler.advance_time(200)
+
+    assert list_recovered_voters(simulation) == [voter] * MAX_RECOVERY_COUNT
+    assert is_abandoned(simulation, voter)
+    assert voter not in run_round(simulation, [*others, holder]).counted
