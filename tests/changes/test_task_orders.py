@@ -12,10 +12,12 @@ from tallynet.simulation.settings_orders import upload_task
 from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
+    admit_votes,
     count_sent_messages,
     list_abort_reasons,
     record_order,
     run_round,
+    start_fleet,
     start_network,
     start_peers,
 )
@@ -237,3 +239,59 @@ def test_file_reaches_a_large_fleet_without_a_busy_source():
     assert sum(sent_bytes.values()) == 119 * len(content)
     assert max(sent_bytes.values()) <= 30 * len(content)
     assert sent_counts[TaskFileRequest] <= 8 * 120
+
+
+def test_round_switches_if_its_last_votes_report_the_readiness():
+    simulation = start_network(3)
+    sequence = publish_task(simulation)
+    wait_for_file(simulation, range(3))
+    simulation.clients[0]._report_readiness = lambda _: None
+    admit_votes(simulation, [0])
+    simulation.scheduler.advance_time(1_000)  # the polls have become rare
+
+    run_round(simulation, [1, 2])
+
+    assert get_order(simulation, sequence).state == "applied"
+
+
+def test_phones_report_their_readiness_and_vote_on_the_new_task():
+    simulation, servers, phones = start_fleet(3, 9)
+    sequence = publish_task(simulation)
+    wait_for_file(simulation, servers)
+
+    run_until_switch(simulation, servers + phones, sequence)
+
+    assert len(run_round(simulation, servers + phones).labels.vector) == 40
+
+
+def test_outbound_only_peer_fetches_the_file_of_an_earlier_task_for_its_client():
+    simulation = start_network([build_member(i, accepts_inbound=i < 3) for i in range(4)])
+    for content in (CONTENT, b"later"):
+        sequence = publish_task(simulation, content)
+        wait_for_file(simulation, range(4), hashlib.sha256(content).digest())
+        run_until_switch(simulation, range(4), sequence)
+    simulation.scheduler.advance_time(5)
+    assert not get_store(simulation, 3).is_begun(DIGEST)
+    process = simulation.nodes[3].process
+
+    process.add_event("read", lambda _: process.peer.task_files.request_file(DIGEST))
+
+    wait_for_file(simulation, [3])
+
+
+def test_concurrent_uploads_both_complete_and_an_abandoned_one_is_deleted():
+    simulation = start_network(3)
+    process, store = simulation.nodes[0].process, get_store(simulation, 0)
+    contents = {hashlib.sha256(item).digest(): item for item in (CONTENT, CONTENT[::-1])}
+    for offset in (0, 100_000):
+        for digest, content in contents.items():
+            part = (digest, len(content), offset, content[offset : offset + 100_000])
+            process.add_event("upload", process.peer.requests.upload_task_part, *part)
+            simulation.scheduler.advance_time(1)
+    assert all(map(store.get_size, contents))
+
+    simulation.scheduler.advance_time(simulation.scenario.timing.submission_lifetime_seconds)
+    publish_task(simulation, b"third")
+    simulation.scheduler.advance_time(1)
+
+    assert not store.is_begun(DIGEST)

@@ -34,7 +34,9 @@ def test_saved_variants_of_a_text_give_the_same_task(tmp_path, variant):
     (tmp_path / "variant.txt").write_bytes(variant.encode())
     expected = run_learn("build text.txt --output expected.task").output
     assert re.fullmatch(
-        r"--probes \d+ --classes 12 --task-digest \w+ --minimum-label-votes 3\n", expected
+        r"--probes \d+ --classes 12 --task-digest \w+ --task-minimum-label-votes 3 "
+        r"--minimum-label-votes 3\n",
+        expected,
     )
     assert run_learn("build variant.txt --output actual.task").output == expected
 

@@ -107,6 +107,12 @@ cluster.add_command(raise_cluster_version)
 @add_setting_options(DEFAULTS)
 @click.option("--task-digest", default="", help="Text that identifies the probes and the classes.")
 @click.option(
+    "--task-minimum-label-votes",
+    type=click.IntRange(min=1),
+    callback=lambda _context, _option, minimum: minimum or msgspec.UNSET,
+    help="The task's learners refuse a lower --minimum-label-votes, so no order can set one.",
+)
+@click.option(
     "--holders-per-cell",
     default=DEFAULTS.holders_per_cell,
     help="Peers that store the votes of one cell. A large network adds a third by itself.",
@@ -148,6 +154,11 @@ def initialize_cluster(
         settings = Settings(**setting_values)
     except ValueError as error:
         raise click.UsageError(str(error)) from error
+    if (minimum := settings.minimum_label_votes) < (settings.task_minimum_label_votes or 1):
+        raise click.UsageError(
+            f"--minimum-label-votes is {minimum}; the task's learners need "
+            f"{settings.task_minimum_label_votes}. Build the task with the lower minimum."
+        )
     create_cluster(directory, entries, settings, gateway_port)
     click.echo(
         f"Created {format_count(len(entries), 'peer')} in {directory}.\n"

@@ -87,6 +87,9 @@ def change_settings(
     changes: SettingChanges = {name: value for name, value in values.items() if value is not None}
     if not changes:
         raise click.UsageError("Give at least one setting.")
+    for name, value in changes.items():
+        if isinstance(value, int) and value.bit_length() > 63:  # no order can encode it
+            raise click.UsageError(f"{_OPTIONS[name][0]} is {value}, which is out of range.")
     client = Client.from_peer_directory(peer_directory)
     print_wait_notice(timeout)
     report_order(order_settings(directory, client, changes, timeout))

@@ -12,12 +12,14 @@ from tallynet.cluster.signer import open_signer
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.settings_history import (
+    TASK_MINIMUM_SETTING,
     TASK_SETTINGS,
     OrderRefusedError,
     RecordedOrder,
     apply_changes,
     decode_changes,
 )
+from tallynet.protocol.versions import VERSION_8
 from tallynet.runtime.directory import read_genesis
 
 
@@ -34,6 +36,8 @@ def publish_task(
         "task_file_size": len(content),
     }
     changes, network = {name: values[name] for name in TASK_SETTINGS}, client.get_settings()
+    if task.task_minimum_label_votes and network.settings.cluster_version >= VERSION_8:
+        changes[TASK_MINIMUM_SETTING] = task.task_minimum_label_votes
     try:
         apply_changes(network.settings, changes)
     except OrderRefusedError as error:

@@ -48,6 +48,9 @@ class BaseTask(abc.ABC):
             has_accuracy_probes=self.accuracy_probe_count > 0 or msgspec.UNSET,
             task_digest=self.compute_digest(),
             minimum_label_votes=self.minimum_label_votes,
+            task_minimum_label_votes=(
+                self.minimum_label_votes if self.requires_minimum_label_votes else msgspec.UNSET
+            ),
         )
 
     def format_init_options(self) -> str:
@@ -59,6 +62,8 @@ class BaseTask(abc.ABC):
         if settings.has_accuracy_probes:
             options += " --accuracy-probes"
         options += f" --task-digest {settings.task_digest}"
+        if settings.task_minimum_label_votes:
+            options += f" --task-minimum-label-votes {settings.task_minimum_label_votes}"
         if self.minimum_label_votes > 1:
             options += f" --minimum-label-votes {self.minimum_label_votes}"
         return options

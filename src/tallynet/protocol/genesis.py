@@ -69,6 +69,8 @@ class Settings(Struct, frozen=True, kw_only=True):
         UNSET
     )
     task_file_size: Annotated[int, Meta(ge=1, le=MAXIMUM_TASK_FILE_BYTES)] | UnsetType = UNSET
+    # The task's learners refuse to vote under a lower `minimum_label_votes`, so no order sets one.
+    task_minimum_label_votes: Annotated[int, Meta(ge=1)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         limits = {

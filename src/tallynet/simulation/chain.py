@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.disk import Disk
@@ -13,6 +13,7 @@ from tallynet.protocol.placement.keepers import Shares
 from tallynet.protocol.records.decision import Abort, Bootstrap, Checkpoint, Decision, Final
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.ledger import Ledger
+from tallynet.protocol.versions import VERSION_8
 from tallynet.simulation.node import Environment, Process
 from tallynet.simulation.settings_checker import SettingsChecker
 from tallynet.simulation.storage import Storage
@@ -101,8 +102,9 @@ class Chain:
     def _is_sufficient(self, participants: PeerSet, height: int, settings: Settings) -> bool:
         registry, percent = self.get_epoch(height).registry, settings.cohort_minimum_percent
         quorum = compute_minimum(len(registry.members), settings.quorum_percent)
+        exempt = registry.non_voting if settings.cluster_version >= VERSION_8 else NO_PEERS
         return len(participants & registry.indices) >= quorum and all(
-            len(participants & cohort) >= compute_minimum(len(cohort), percent)
+            len(participants & cohort) >= compute_minimum(len(cohort - exempt), percent)
             for cohort in registry.cohorts.values()
         )
 

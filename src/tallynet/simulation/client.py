@@ -11,7 +11,6 @@ from numpy.typing import ArrayLike
 
 from tallynet.protocol.driver import TIMER_RESOLUTION_SECONDS
 from tallynet.protocol.interface import VoteState
-from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.signatures import sign_change
 from tallynet.protocol.roles.voter.voter import Vote
@@ -64,7 +63,7 @@ class Client:
         vote, loss_count = self.votes.get(round_number, (None, 0))
         if (
             vote is None
-            or self._has_other_task(vote, round_number, self._chain.keyring)
+            or self._has_other_task(vote, round_number, self._get_task(round_number))
             or (loss_count != self.node.disk_loss_count and self._random.random() < 0.5)
         ):
             vote = self._generate_vote(round_number)
@@ -100,7 +99,7 @@ class Client:
 
     def _generate_vote(self, round_number: int) -> Vote:
         """Where a peer agrees with the others, it abstains on its own fifth of the probes."""
-        task = self._chain.keyring.get_settings(round_number).task
+        task = self._get_task(round_number)
         random, class_count = self._random, task.class_count
         probability = self.node.environment.scenario.agreement_probability
         values = random.choices(range(-1, class_count), k=task.probe_count)
@@ -110,13 +109,20 @@ class Client:
         self._tasks[round_number, (vote := build_vote(values)).digest] = task
         return vote
 
-    def _has_other_task(self, vote: Vote, round_number: int, keyring: Keyring) -> bool:
-        task = keyring.get_settings(round_number).task
+    def _get_task(self, round_number: int) -> Task:
+        return self._chain.keyring.get_settings(round_number).task
+
+    def _has_other_task(self, vote: Vote, round_number: int, task: Task) -> bool:
         return self._tasks.get((round_number, vote.digest), task) != task
 
     def _report_readiness(self, process: Process) -> None:
         """The application is ready once it has read the announced file from its peer."""
-        if process.phone or (file := process.peer.keyring.settings.announced_task) is None:
+        if process.phone:  # it reads from a gateway, whose own application checks that file
+            phone = process.phone.phone
+            announced = phone.state.announced_task
+            phone.ready_file_digest = announced.file_digest if announced else None
+            return
+        if (file := process.peer.keyring.settings.announced_task) is None:
             return
         content = process.peer.task_files.store.read_part(file.file_digest, 0, file.file_size)
         if content is not None:
@@ -161,7 +167,16 @@ class Client:
         self.node.run_job(machine.HTTP_REQUEST_SECONDS, receive_answer)
 
     def _poll_vote(self, vote: Vote, process: Process, round_number: int) -> bool:
-        if not process.phone and self._has_other_task(vote, round_number, process.peer.keyring):
+        if process.phone:  # as in its HTTP API, only the open round compares the task
+            phone = process.phone.phone
+            is_open = (
+                round_number == phone.last_decided_round + 1 == phone.state.last_final_round + 1
+            )
+            if is_open and self._has_other_task(vote, round_number, phone.open_task):
+                return phone.is_ready
+        elif self._has_other_task(
+            vote, round_number, process.peer.keyring.get_settings(round_number).task
+        ):
             return process.peer.is_ready and round_number <= process.peer.last_decided_round + 1
         self._report_readiness(process)
         result = process.call_peer(process.peer.requests.submit_vote, round_number, vote)

@@ -204,8 +204,7 @@ def _generate_newest_scenario(seed: int) -> Scenario:
     # The other scenarios promise progress only under the settings that they have chosen.
     if random.random() < 0.2 and not (scenario.is_maintenance or scenario.is_fault_free):
         scenario = replace(scenario, settings_order_count=random.randint(1, 6))
-        has_phones = any(member.is_intermittent for member in scenario.genesis.members)
-        return replace(scenario, has_task_orders=random.random() < 0.5 and not has_phones)
+        return replace(scenario, has_task_orders=random.random() < 0.5)
     return scenario
 
 

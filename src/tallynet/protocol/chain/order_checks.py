@@ -30,8 +30,10 @@ def check_submitted_orders(history: History, orders: Iterable[KeyOrder]) -> None
     """Raise `OrderRefusedError` if the last of the new, signed `orders` would be refused."""
     *earlier, order = orders
     keyring = history.keyring.apply_orders(earlier)
-    *_, settings = keyring.settings.iterate_planned_settings(earlier)
-    changed = _apply_to_phones(settings, decode_changes(order), keyring)
+    planned = list(keyring.settings.iterate_planned_settings(earlier))
+    changed = _apply_to_phones(settings := planned[-1], decode_changes(order), keyring)
+    # Phones obey a lower minimum once their list has it, and so before any pending task applies.
+    _check_task_minimum(keyring, settings, changed, planned)
     if changed.cluster_version > NEWEST_VERSION:
         raise OrderRefusedError(
             f"cluster_version is {changed.cluster_version}; the release of this peer supports up "
@@ -65,7 +67,9 @@ def judge_orders(
                 raise OrderRefusedError(f"order {task_sequences[-1]} has replaced its task")
             if outdated_peers and (version := order.changes.get("cluster_version")):
                 raise OrderRefusedError(describe_outdated_peers(outdated_peers, version))
-            settings = _apply_order(settings, order.changes, keyring, registry, decision)
+            changed = _apply_order(settings, order.changes, keyring, registry, decision)
+            _check_task_minimum(keyring, settings, changed, [settings])
+            settings = changed
             applied.append(order.sequence)
         except OrderRefusedError as error:
             refused[order.sequence] = str(error)
@@ -113,6 +117,25 @@ def _apply_to_phones(settings: Settings, changes: SettingChanges, keyring: Keyri
                 f"list promises {listed} to the phones"
             )
     return changed
+
+
+def _check_task_minimum(
+    keyring: Keyring, old: Settings, new: Settings, planned: Iterable[Settings]
+) -> None:
+    """Only a `Final` could undo a minimum under which the learners refuse to vote.
+
+    A lower one must suit the task of each of `planned`. No acceptor checks that, since a proposer
+    of release 0.3.0 does not.
+    """
+    if new.minimum_label_votes < old.minimum_label_votes:
+        required = max(map(keyring.settings.get_task_minimum, planned))
+    else:
+        required = (new.task != old.task and new.task_minimum_label_votes) or 1
+    if new.minimum_label_votes < required:
+        raise OrderRefusedError(
+            f"minimum_label_votes would be {new.minimum_label_votes}, and the task's learners need "
+            f"{required}. For a lower minimum, first publish a task that was built for it"
+        )
 
 
 def _check_quorums(old: Settings, new: Settings, registry: Registry, decision: Decision) -> None:

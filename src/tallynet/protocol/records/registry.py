@@ -13,6 +13,7 @@ from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
 from tallynet.protocol.members import PackedMembers
 from tallynet.protocol.records.member_table import MemberTable, build_initial_table
 from tallynet.protocol.records.phone_changes import PhoneBatch
+from tallynet.protocol.versions import VERSION_8
 from tallynet.voter_protocol.fields import PUBLIC_KEY_BYTES
 
 
@@ -143,6 +144,13 @@ class Registry:
         target = compute_fraction(voter_count, settings.target_participation_percent)
         return max(target, self.compute_quorum(settings))
 
+    def compute_cohort_minimum(self, cohort: str, settings: Settings) -> int:
+        """Return how many votes of `cohort` a final round needs."""
+        voters = self.cohorts[cohort]
+        if self.non_voting and settings.cluster_version >= VERSION_8:
+            voters -= self.non_voting
+        return compute_fraction(len(voters), settings.cohort_minimum_percent)
+
     def compute_decision_quorum(self, settings: Settings) -> int:
         """Return how many acceptors a decision needs."""
         return count_decision_quorum(len(self.acceptors), settings.quorum_percent)
@@ -162,8 +170,8 @@ class Registry:
             peers = format_count(len(self.members), "peer")
             verb = "has" if vote_count == 1 else "have"
             return f"{vote_count:,} of {peers} {verb} voted; the quorum is {quorum:,}"
-        for cohort, indices in self.cohorts.items() if settings.cohort_minimum_percent else ():
-            minimum = compute_fraction(len(indices), settings.cohort_minimum_percent)
+        for cohort in self.cohorts if settings.cohort_minimum_percent else ():
+            minimum = self.compute_cohort_minimum(cohort, settings)
             if (vote_count := count_cohort_votes(cohort)) < minimum:
                 votes = format_count(vote_count, "vote")
                 return f"cohort {cohort!r} has {votes}; its minimum is {minimum:,}"

@@ -19,6 +19,7 @@ from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.versions import VERSION_8
 from tallynet.voter_protocol.statements import TaskFile
 
 SettingChanges = dict[str, bool | int | float | str]  # the new values, by field of `Settings`
@@ -36,7 +37,7 @@ CHANGEABLE_SETTINGS = (
     "cluster_version",
 )
 
-# An order for a task has exactly these.
+# An order for a task has exactly these, and from version 8 on perhaps `TASK_MINIMUM_SETTING`.
 TASK_SETTINGS = (
     "probe_count",
     "class_count",
@@ -46,6 +47,7 @@ TASK_SETTINGS = (
     "task_file_digest",
     "task_file_size",
 )
+TASK_MINIMUM_SETTING = "task_minimum_label_votes"
 MAX_TASK_DIGEST_LENGTH = 256  # each vote of a phone names it
 
 
@@ -89,7 +91,7 @@ class RecordedOrder(Struct, frozen=True):
         if "task_digest" not in self.changes:
             return None
         try:
-            return apply_changes(Settings(), self.changes).task_file
+            return apply_changes(Settings(cluster_version=VERSION_8), self.changes).task_file
         except OrderRefusedError:
             return None
 
@@ -111,7 +113,8 @@ def apply_changes(settings: Settings, changes: SettingChanges) -> Settings:
     if not changes:
         raise OrderRefusedError("the order has no map of settings and their values")
     if "task_digest" in changes:
-        _check_task_changes(changes)
+        _check_task_changes(changes, settings.cluster_version)
+        settings = replace(settings, task_minimum_label_votes=msgspec.UNSET)
     for name in () if "task_digest" in changes else sorted(changes.keys() - CHANGEABLE_SETTINGS):
         raise OrderRefusedError(f"{name!r} is no setting that an order can change")
     next_version = settings.cluster_version + 1
@@ -123,8 +126,9 @@ def apply_changes(settings: Settings, changes: SettingChanges) -> Settings:
         raise OrderRefusedError(str(error)) from error
 
 
-def _check_task_changes(changes: SettingChanges) -> None:
-    if changes.keys() != set(TASK_SETTINGS):
+def _check_task_changes(changes: SettingChanges, cluster_version: int) -> None:
+    optional_names = {TASK_MINIMUM_SETTING} if cluster_version >= VERSION_8 else set()
+    if changes.keys() - optional_names != set(TASK_SETTINGS):
         raise OrderRefusedError(f"an order for a task must have exactly {', '.join(TASK_SETTINGS)}")
     digest = str(changes["task_digest"])
     if not (digest.isprintable() and 0 < len(digest) <= MAX_TASK_DIGEST_LENGTH):
@@ -198,6 +202,18 @@ class SettingsHistory:
         """Return whether that round or an earlier one has another task than the genesis."""
         tasks = {p.settings.task for p in self.periods if p.first_round <= round_number}
         return len(tasks) > 1
+
+    def get_task_minimum(self, settings: Settings) -> int:
+        """Return the lowest `minimum_label_votes` under which the task of `settings` gets votes.
+
+        Version 7 does not record it. Only a keyboard's task has accuracy probes, and it is then
+        taken to need the lowest minimum that its rounds have had, or else the present one.
+        """
+        if settings.task_minimum_label_votes or not settings.has_accuracy_probes:
+            return settings.task_minimum_label_votes or 1
+        past = (period.settings for period in self.periods if period.settings.task == settings.task)
+        minimums = (item.minimum_label_votes for item in past)
+        return min(minimums, default=self.newest_settings.minimum_label_votes)
 
     def build_phone_settings(self, round_number: int) -> PhoneSettings:
         fields = asdict(self.get_settings(round_number))

@@ -28,9 +28,9 @@ class TaskRoutes:
         offset = parse_query_size(request, "offset", 0, MAXIMUM_TASK_FILE_BYTES)
         deadline = time.monotonic() + parse_timeout(request)
         while (part := self._store.read_part(file_digest, offset, MAX_TASK_PART_BYTES)) is None:
-            self._driver.schedule_flush()  # the read may have deleted a damaged file
-            files = self._peer.task_files.list_needed_files()
-            if self._driver.is_ready and all(file.file_digest != file_digest for file in files):
+            is_known = self._peer.task_files.request_file(file_digest)
+            self._driver.schedule_flush()  # also, the read may have deleted a damaged file
+            if self._driver.is_ready and not is_known:
                 message = f"this peer keeps no task with the file {file_digest.hex()}"
                 raise ApiError(404, "unknown_task", message)
             if (remaining_seconds := deadline - time.monotonic()) <= 0:

@@ -74,8 +74,8 @@ class DecisionBuilder:
             environment, epoch, supervisor, changes, prover, returned, folds, fold_policy, polls
         )
         self._scan = InventoryScan()
-        self.versions = VersionPolls(environment, history, supervisor)
         self.task_switch = TaskSwitch(environment, history)
+        self.versions = VersionPolls(environment, history, supervisor, self.task_switch)
         self._start_time = self._clock.now
         self.is_poll_complete = False
         self._silent: PeerSet | None = None  # the acceptors that the last complete poll has missed

@@ -8,7 +8,6 @@ from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.records.handover import TaskEvidence
-from tallynet.protocol.records.registry import compute_fraction
 
 
 class TaskSwitch:
@@ -60,7 +59,7 @@ class TaskSwitch:
                     f"{len(voters):,} of {peer_count:,} voters are ready; the quorum is {quorum:,}"
                 )
             for cohort, indices in registry.cohorts.items():
-                minimum = compute_fraction(len(indices), settings.cohort_minimum_percent)
+                minimum = registry.compute_cohort_minimum(cohort, settings)
                 if (count := len(voters & indices)) < minimum:
                     return f"cohort {cohort!r} has {count:,} ready voters; it needs {minimum:,}"
         return ""

@@ -8,20 +8,25 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.monitoring import VersionsReply
 from tallynet.protocol.records.handover import NO_VERSIONS, VersionEvidence
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
+from tallynet.protocol.roles.proposer.task_switch import TaskSwitch
 
 
 class VersionPolls:
     """An answer counts only from a complete poll that began after the question.
 
-    A server can be rolled back at any time, so a `Final` asks again when its cells close.
+    A server can be rolled back at any time, so a `Final` asks again when its cells close. So it
+    does while a task is delayed, since the last voters report their readiness with their votes.
     """
 
-    def __init__(self, environment: Environment, history: History, supervisor: Supervisor) -> None:
+    def __init__(
+        self, environment: Environment, history: History, supervisor: Supervisor, task: TaskSwitch
+    ) -> None:
         self.outdated_peers = NO_PEERS  # they have answered, and do not speak the next version
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._height = history.height
         self._supervisor = supervisor
+        self._task_switch = task
         self._has_pending_upgrade = history.keyring.settings.has_pending_upgrade
         self._request_times: dict[int, float] = {}  # by peer that waits for a reply
         self._poll_time = -math.inf  # when the last poll began
@@ -41,7 +46,7 @@ class VersionPolls:
 
     @property
     def delays_final(self) -> bool:
-        return self._has_pending_upgrade and self._complete_poll_time < self._closing_time
+        return self._needs_closing_poll and self._complete_poll_time < self._closing_time
 
     def add_request(self, sender: int) -> None:
         self._request_times.setdefault(sender, self._clock.now)
@@ -57,11 +62,15 @@ class VersionPolls:
             self._outbox.send_message(peer, VersionsReply(self._height, responders, versions))
 
     @property
+    def _needs_closing_poll(self) -> bool:
+        return self._has_pending_upgrade or bool(self._task_switch.explain_delay())
+
+    @property
     def _closing_time(self) -> float:
         return self._supervisor.closing_time
 
     @property
     def _question_time(self) -> float:
-        is_closing = self._has_pending_upgrade and self._closing_time <= self._clock.now
+        is_closing = self._needs_closing_poll and self._closing_time <= self._clock.now
         closing_time = self._closing_time if is_closing else -math.inf
         return max(closing_time, min(self._request_times.values(), default=-math.inf))

@@ -58,6 +58,7 @@ class TaskFiles:
         self.store = TaskFileStore(environment.clock, disk)
         self.readiness = TaskReadiness(environment, disk, history, self.store)
         self._downloads: dict[bytes, Download] = {}  # by file digest
+        self._requested_files: set[TaskFile] = set()  # of earlier tasks, by this peer's client
         self._denied: deque[tuple[int, bytes]] = deque(maxlen=MAX_DENIED_COUNT)
         self._last_offer: tuple[int, int, bytes] | None = None  # the parent, its session, the file
         self._cleaned_settings: SettingsHistory | None = None
@@ -73,10 +74,23 @@ class TaskFiles:
             self._cleaned_settings = None
             self._clock.schedule_check(self._clock.now)
 
+    def request_file(self, file_digest: bytes) -> bool:
+        """Fetch it for this peer's client. Return False if no past or announced task has it."""
+        files = self._history.keyring.settings.list_task_files(includes_past=True)
+        file = next((item for item in files if item.file_digest == file_digest), None)
+        if file is not None and file not in self.list_needed_files():
+            self._requested_files.add(file)
+            self._clock.schedule_check(self._clock.now)
+        return file is not None
+
     def list_needed_files(self) -> list[TaskFile]:
         """Only a server keeps those of earlier tasks."""
-        is_server = self._history.epoch.is_server(self._index)
-        return self._history.keyring.settings.list_task_files(includes_past=is_server)
+        settings, is_server = (
+            self._history.keyring.settings,
+            self._history.epoch.is_server(self._index),
+        )
+        files = settings.list_task_files(includes_past=is_server)
+        return files + sorted(self._requested_files - set(files), key=lambda f: f.file_digest)
 
     def list_leaving_sources(self, file: TaskFile) -> list[int]:
         """Return the leaving servers that have not answered that they lack `file`."""
@@ -98,7 +112,9 @@ class TaskFiles:
             return  # an old chain would delete the newer files
         if settings is not self._cleaned_settings:
             self._cleaned_settings = settings
-            self.store.delete_other_files([file.file_digest for file in self.list_needed_files()])
+            self._requested_files &= {download.file for download in self._downloads.values()}
+            digests = [file.file_digest for file in self.list_needed_files()]
+            self.store.delete_other_files(digests, self._timing.submission_lifetime_seconds)
         self._update_downloads(settings)
         self.readiness.check_timeouts()
         if (file := settings.announced_task) is not None:
@@ -111,7 +127,8 @@ class TaskFiles:
             for file in self.list_needed_files()
             if self.store.get_size(file.file_digest) is None
         }
-        urgent_files, timing = settings.list_task_files(includes_past=False), self._timing
+        urgent_files = [*settings.list_task_files(includes_past=False), *self._requested_files]
+        timing = self._timing
         for file_digest, download in self._downloads.items():
             offset = self.store.get_offset(file_digest, download.file.file_size)
             is_urgent = download.file in urgent_files or self.list_leaving_sources(download.file)

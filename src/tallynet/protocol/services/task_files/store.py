@@ -37,6 +37,7 @@ class TaskFileStore:
         # By file digest, in the order in which the files were begun.
         self._entries = {} if row is None else decode_value(row, dict[bytes, _Entry])
         self._tails: dict[bytes, bytes] = {}
+        self._upload_times: dict[bytes, float] = {}  # of the last request of the client
         self._hashes: dict[bytes, tuple[int, hashlib._Hash]] = {}  # with the rows that it covers
         for file_digest, entry in list(self._entries.items()):  # a salvage can have lost rows
             keys = (_build_key(file_digest, index) for index in range(entry.row_count))
@@ -66,6 +67,8 @@ class TaskFileStore:
         self, file_digest: bytes, size: int, offset: int, data: bytes, is_uploaded: bool = False
     ) -> None:
         """Ignore a part that does not begin at `get_offset`, or that exceeds `size`."""
+        if is_uploaded:
+            self._upload_times[file_digest] = self._clock.now
         is_next = offset == self.get_offset(file_digest, size) and 0 < len(data) <= size - offset
         if not is_next or self.get_size(file_digest) is not None:
             return
@@ -116,12 +119,14 @@ class TaskFileStore:
             self._delete_file(file_digest)
         return stop == entry.row_count
 
-    def delete_other_files(self, kept_digests: Collection[bytes]) -> None:
-        """Keep the last upload too, since its order may follow."""
+    def delete_other_files(self, kept_digests: Collection[bytes], upload_seconds: float) -> None:
+        """Keep the last upload and those of the last `upload_seconds` too: an order may follow."""
+        start_time, times = self._clock.now - upload_seconds, self._upload_times
+        self._upload_times = {item: time for item, time in times.items() if time > start_time}
         others = [item for item in self._entries if item not in kept_digests]
         uploads = [item for item in others if self._entries[item].is_uploaded]
         for file_digest in others:
-            if file_digest not in uploads[-1:]:
+            if not (file_digest in uploads[-1:] or file_digest in self._upload_times):
                 self._delete_file(file_digest)
 
     def _delete_file(self, file_digest: bytes) -> None:
