@@ -1,6 +1,7 @@
 """Phones that sleep, and that record each request of the voter protocol with its answer."""
 
 import asyncio
+import base64
 import contextlib
 import hashlib
 import ssl
@@ -68,7 +69,7 @@ class Phone:
 
     async def run_visits(self, voter: int, ticket: bytes = b"") -> None:
         self._voter, self._random = voter, self._fleet.create_random(voter)
-        self._needs_enrollment, random = bool(ticket), self._random
+        self._ticket, self._needs_enrollment, random = ticket, bool(ticket), self._random
         is_often_absent = random.random() < ABSENCE_RATE
         self._backlog = {"backlog": 2} if voter % 2 else {}
         while True:
@@ -215,6 +216,12 @@ class Phone:
         finally:
             recorder.add_event("phone", **event)
 
+    def _authorize_read(self) -> str:
+        numbers = wire.encode_integer(self._list.sequence) + wire.encode_integer(self._voter)
+        statement = b"TLY1ACCS" + self._list.network_id + numbers + wire.encode_blob(self._ticket)
+        signed = self._sign(statement)[5:]  # without the section's tag and size
+        return f"Tallynet {base64.b64encode(signed).decode()}"
+
     async def _send_request(self, event: dict, body: bytes | None, **query: object) -> dict:
         """Return the sections of the answer by tag, and add its certificate to `event`."""
         url, query["list"] = f"{self._url}/v1/{event['route']}", self._list.sequence
@@ -222,6 +229,8 @@ class Phone:
         connect_seconds = CONNECT_TIMEOUT_SECONDS[self._failure_count]
         timeout = aiohttp.ClientTimeout(REQUEST_TIMEOUT_SECONDS, sock_connect=connect_seconds)
         options = {"params": query, "data": body, "timeout": timeout}
+        if body is None:
+            options["headers"] = {"Authorization": self._authorize_read()}
         try:
             async with self._session.request(method, url, **options) as response:
                 content, event["status"] = await response.read(), response.status

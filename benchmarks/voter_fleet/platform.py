@@ -86,9 +86,11 @@ class VisitPlatform:
     async def _exchange_messages(self, request: HttpRequest) -> tuple[int, dict[str, str], bytes]:
         (reader, writer), body = self._streams, request.body or b""
         target = f"/v1/{request.route}?{urllib.parse.urlencode(request.query)}"
+        authorization = request.authorization and f"Authorization: {request.authorization}\r\n"
         head = (
             f"{'PUT' if body else 'GET'} {target} HTTP/1.1\r\n"
             f"Host: {request.url.removeprefix('https://')}\r\n"
+            f"{authorization}"
             f"Content-Type: application/octet-stream\r\nContent-Length: {len(body)}\r\n\r\n"
         ).encode()
         self._counts[f"request.{request.route}"] += 1

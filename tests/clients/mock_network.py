@@ -21,6 +21,7 @@ from tallynet.protocol.roles.gateway.parameters import parse_parameters
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import compute_vector_digest
 from tallynet.voter_protocol import statements as s
+from tallynet.voter_protocol.access import Access, decode_authorization
 from tallynet.voter_protocol.bodies import Body, Status, Transfer, decode_body, encode_body
 from tallynet.voter_protocol.certificates import Signature, Signed
 from tallynet.voter_protocol.codec import PayloadCodec
@@ -37,6 +38,7 @@ class Request(NamedTuple):
     route: str
     query: dict
     body: Body
+    authorization: str = ""
 
 
 class RawAnswer(NamedTuple):
@@ -137,9 +139,12 @@ class MockNetwork:
         self.requests.append(request)
 
         def build_answer():
-            assert request.route == "state" or request.body.signed.is_signed_by(
-                VOTER, self._phone_key
-            )
+            signed = request.body.signed or decode_authorization(request.authorization)
+            assert signed.is_signed_by(VOTER, self._phone_key)
+            if request.body.signed is None:
+                access = Access.decode_record(signed.statement)
+                assert access.list_sequence == int(request.query["list"])
+                assert s.Ticket.decode_record(access.ticket).voter == access.voter == VOTER
             published = extend_lists((), (item.encode_record() for item in self.lists))
             try:
                 if lists := select_substitute_lists(published, parse_parameters(request.query)):
@@ -214,7 +219,9 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         _, server, _, route = url.path.split("/")
         body = decode_body(self.rfile.read(int(self.headers.get("Content-Length", 0))))
         query = dict(urllib.parse.parse_qsl(url.query))
-        answer = self.server.network.handle_request(Request(int(server), route, query, body))
+        answer = self.server.network.handle_request(
+            Request(int(server), route, query, body, self.headers.get("Authorization", ""))
+        )
         self.close_connection = answer.missing_size > 0
         with contextlib.suppress(OSError):  # the phone has stopped reading
             self.send_response(answer.status)

@@ -120,6 +120,14 @@ def test_stored_vote_is_sent_again_after_a_failure_and_after_an_abort(network, p
         assert np.array_equal(network.votes[1], VOTE)
 
 
+def test_vote_names_the_attempt_in_which_it_is_sent(network, phone):
+    network.attempt = 3
+    phone.set_vote(1, VOTE)
+
+    assert phone.run_visit() == ["VOTED"]
+    assert {request.query["attempt"] for request in network.list_requests("vote")} == {"3"}
+
+
 def test_receipt_of_another_vector_is_reported_as_an_earlier_vote(network, phone):
     network.vote_ids[1] = b"v" * 20
     phone.set_vote(1, VOTE)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import compute_vector_digest
+from tallynet.voter_protocol.access import Access, encode_authorization
 from tallynet.voter_protocol.bodies import Body, Transfer, decode_body, encode_body
 from tallynet.voter_protocol.certificates import Signed, verify_certificate, verify_next_list
 from tallynet.voter_protocol.codec import PayloadCodec
@@ -40,15 +41,26 @@ class Phone:
         self.index, self.key, self.task = index, key, task
         self.server_list = ServerList.decode_record(Signed.decode_record(server_list).statement)
         self.labels = {}  # by round
-        self.results = {}
+        self.results, self.ticket, self.signs_reads = {}, b"", True
         self.server_offset = index  # of the listed server that it asks next
 
     def build_signed_request(self, name, statement, **sections):
         body = Body(signed=Signed.sign_statement(statement, self.index, self.key), **sections)
         return Request(f"PUT /v1/{name}", self._build_query(), encode_body(body))
 
-    def build_state_request(self, after, **parameters):
+    def build_state_request(self, after, is_signed=True, **parameters):
+        parameters["authorization"] = (
+            self.build_authorization() if is_signed and self.signs_reads else ""
+        )
         return Request("GET /v1/state", self._build_query(after=after, **parameters))
+
+    def build_authorization(self, **changes):
+        access = Access(
+            self.server_list.network_id, self.server_list.sequence, self.index, self.ticket
+        )
+        return encode_authorization(
+            Signed.sign_statement(replace(access, **changes), self.index, self.key)
+        )
 
     def build_vote(self, round_number, vector, start=0, stop=None, **changes):
         """`start` and `stop` select a part of the payload. `changes` apply to the statement."""

@@ -57,11 +57,12 @@ def open_connection(server_list, server, timeout=15):
 
 def send_request(phone, server, request):
     method, path = request.route.split()
+    query = dict(request.query)
+    headers = {"Authorization": query.pop("authorization", "")}
     with contextlib.closing(open_connection(phone.server_list, server)) as connection:
         try:
-            connection.request(
-                method, f"{path}?{urllib.parse.urlencode(request.query)}", request.body
-            )
+            target = f"{path}?{urllib.parse.urlencode(query)}"
+            connection.request(method, target, request.body, headers)
             response = connection.getresponse()
             content = response.read()
         except ssl.SSLCertVerificationError:
@@ -78,7 +79,8 @@ def send_with_failover(phone, build_request, is_done=lambda _: True):
         reply = send_request(
             phone, servers[phone.server_offset % len(servers)], build_request(phone)
         )
-        if reply.code not in RETRIED_CODES and is_done(reply):
+        is_repeated = reply.body is not None and reply.body.repeat is not None
+        if reply.code not in RETRIED_CODES and not is_repeated and is_done(reply):
             return reply
         assert time.monotonic() < deadline, reply
         phone.server_offset += reply.code in RETRIED_CODES

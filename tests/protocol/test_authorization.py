@@ -61,7 +61,7 @@ TYPES_BY_ROLES = [
     (
         SERVERS,
         "PhoneAdmitRequest PhoneUploadRequest PhoneUpload PhoneAdmissions"
-        " SignatureRequest SignatureReply PhoneVectorRequest PhoneVectorReply",
+        " SignatureRequest SignatureReply PhoneVectorRequest PhoneVectorReply SigningPhones",
     ),
     (REGISTERED, "ChunkRequest"),
     (CELL, "AdmitRequest Upload UploadBase"),

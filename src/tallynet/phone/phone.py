@@ -57,7 +57,9 @@ class Phone:
             except ServerError as error:
                 return VisitReport(Outcome.TIMED_OUT, 1, {"the servers": error.message})
             failover = Failover(host, self._hints, deadline - time.monotonic())
-            session = Session(state, shipped_list, key, application, failover, host, has_task)
+            session = Session(
+                state, shipped_list, key, application, failover, host, has_task, ticket
+            )
             downloads = TaskDownloads(
                 self._files.state_path.parent, partial(can_vote_on_task, application, self.task)
             )

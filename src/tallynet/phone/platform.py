@@ -33,6 +33,7 @@ class HttpRequest(NamedTuple):
     timeout_seconds: float
     socket_timeout_seconds: float = SOCKET_TIMEOUT_SECONDS
     connect_timeout_seconds: float = CONNECT_TIMEOUT_SECONDS
+    authorization: str = ""  # the header of a GET
 
 
 class Platform(Protocol):

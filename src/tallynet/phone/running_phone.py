@@ -186,9 +186,16 @@ class RunningPhone:
 
     def _create_session(self, timeout_seconds: float) -> Session:
         failover = Failover(self._platform, self.hints, timeout_seconds, MAX_BACKOFF_SECONDS)
-        key, _, shipped_list, _ = self._credentials
+        key, ticket, shipped_list, _ = self._credentials
         return Session(
-            self.state, shipped_list, key, self._labels, failover, self._platform, self._has_task
+            self.state,
+            shipped_list,
+            key,
+            self._labels,
+            failover,
+            self._platform,
+            self._has_task,
+            ticket,
         )
 
     def _has_task(self, file: TaskFile) -> bool:
@@ -236,9 +243,8 @@ class RunningPhone:
         if attempt:
             return VoteResult(VoteState.ACKNOWLEDGED, attempt)
         if record.is_complete:
-            return VoteResult(
-                VoteState.ALREADY_VOTED if record.is_counted else VoteState.ROUND_CLOSED
-            )
+            is_taken = record.is_counted or record.attempts  # as while the round was open
+            return VoteResult(VoteState.ALREADY_VOTED if is_taken else VoteState.ROUND_CLOSED)
         if round_number <= self.state.last_final_round:  # otherwise a visit confirms it
             fetch = partial(self._fetch_participation, round_number)
             self._start_fetch(("participation", round_number), fetch)

@@ -9,6 +9,7 @@ from tallynet.phone.interface import Application
 from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS, HttpRequest, Platform, ServerError
 from tallynet.phone.state import PhoneState
 from tallynet.runtime.logs import log_info
+from tallynet.voter_protocol.access import Access, encode_authorization
 from tallynet.voter_protocol.bodies import (
     MAX_LIST_COUNT,
     Body,
@@ -53,6 +54,7 @@ class Session:
     failover: Failover
     platform: Platform
     has_task: Callable[[TaskFile], bool] = lambda _: False
+    ticket: bytes = b""  # it lets the phone read before it is registered
 
     def save_state(self) -> None:
         self.platform.write_state(self.state)
@@ -104,6 +106,7 @@ class Session:
                 timeout_seconds,
                 socket_timeout_seconds,
                 self.failover.connect_timeout_seconds,
+                self._authorize_read(newest_list) if body is None else "",
             )
             try:
                 status, data = await self.platform.send_request(request)
@@ -129,6 +132,10 @@ class Session:
     ) -> tuple[Signed, _ServerStatement]:
         signed = require_section(answer.signed, "signed")
         return signed, verify_certificate(signed, self.state.server_list, *statement_types)
+
+    def _authorize_read(self, server_list: ServerList) -> str:
+        access = Access(server_list.network_id, server_list.sequence, self.state.voter, self.ticket)
+        return encode_authorization(self.sign_statement(access))
 
     def _get_address_list(self) -> ServerList:
         """A later shipped list supplies only addresses: adopting it could skip a recovery."""

@@ -180,7 +180,9 @@ class _Exchange(threading.Thread):
             raise TimeoutError
         self._connection.sock.settimeout(self._request.socket_timeout_seconds)
         if self._request.body is None:
-            self._connection.request("GET", self._path)
+            self._connection.request(
+                "GET", self._path, None, {"Authorization": self._request.authorization}
+            )
         else:
             headers = {"Content-Type": "application/octet-stream"}
             self._connection.request("PUT", self._path, self._request.body, headers)

@@ -53,25 +53,27 @@ class VoteUploader:
         receipt = Receipt.decode_record(stored.statement) if stored else None
         if receipt is None or receipt.attempt < attempt:
             receipt = self._accept_receipt(
-                await self._send_vote(url), receipt.attempt if receipt else 0
+                await self._send_vote(url, attempt), receipt.attempt if receipt else 0
             )
         return matches_vote_digest(receipt.vote_id, self._statement.vote_digest)
 
-    async def _send_vote(self, url: str) -> Body:
+    async def _send_vote(self, url: str, attempt: int) -> Body:
         signed, state = self._session.sign_statement(self._statement), self._session.state
         base = state.final_result
         if base and base.payload and base.statement.task == self._vote.task:
             codec = PayloadCodec(self._vote.task, base.decode_labels().vector)
             if len(difference := codec.encode_payload(self._content)) < len(self._vote.payload):
                 try:
-                    return await self._send_payload(url, signed, state.last_final_round, difference)
+                    return await self._send_payload(
+                        url, signed, attempt, state.last_final_round, difference
+                    )
                 except ServerError as error:
                     if error.code != "unknown_base":
                         raise
-        return await self._send_payload(url, signed, 0, self._vote.payload)
+        return await self._send_payload(url, signed, attempt, 0, self._vote.payload)
 
     async def _send_payload(
-        self, url: str, signed: Signed, base_round: int, payload: bytes
+        self, url: str, signed: Signed, attempt: int, base_round: int, payload: bytes
     ) -> Body:
         transfer = Transfer.describe_payload(payload, base_round)
         part_size = RETRY_PART_BYTES if self._is_retry else FIRST_PART_BYTES
@@ -81,7 +83,9 @@ class VoteUploader:
             part = Body(
                 signed=signed, transfer=replace(transfer, offset=start), payload=payload[start:stop]
             )
-            status, answer = await self._session.send_request(url, "vote", part)
+            status, answer = await self._session.send_request(
+                url, "vote", part, {"attempt": attempt}
+            )
             if status == HTTPStatus.OK:
                 return answer
             # Each part must advance the offset, or one server could keep the phone uploading.

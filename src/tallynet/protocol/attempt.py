@@ -47,6 +47,7 @@ from tallynet.protocol.messages.gateway import (
     IdlePhones,
     PhoneAdmitRequest,
     PhoneUpload,
+    PhoneVectorReply,
     RunningPhones,
 )
 from tallynet.protocol.messages.history import (
@@ -119,6 +120,7 @@ class Attempt:
         self.epoch = epoch = store.epoch
         self.cell = cell
         self.store = store
+        self._denials = height_states.denials
         self._is_voting_reported = False
 
         self._handover = HandoverReporter(services)
@@ -424,7 +426,12 @@ class Attempt:
         return self.decision_path.is_proposal_timely()
 
     def _handle_phone_upload(self, gateway: int, upload: PhoneUpload) -> None:
-        if (upload.voter, upload.vote_id) not in self.store.denied_votes:
+        """In a later attempt than that of a denial, the gateway has judged the request's age."""
+        if self._denials.is_denied(upload.voter, upload.vote_id, self.epoch.attempt):
+            reply = PhoneVectorReply(upload.height, upload.voter, upload.vote_id, has_vector=False)
+            send_message = self._services.environment.outbox.send_message
+            self._denials.call_after_sync(lambda: send_message(gateway, reply))
+        else:
             self._disperser.handle_phone_upload(gateway, upload)
 
     def _build_evidence(self, inventory_start: int) -> HandoverEvidence:

@@ -309,6 +309,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     gateway.SignatureReply: Sender.is_server,
     gateway.PhoneVectorRequest: Sender.is_server,
     gateway.PhoneVectorReply: Sender.is_server,
+    gateway.SigningPhones: Sender.is_server,
     gateway.TunneledMessage: Sender.is_registered,
     gateway.RunningPhones: Sender.is_server,
     gateway.IdlePhones: Sender.is_server,

@@ -37,6 +37,8 @@ class Table(enum.IntEnum):
     EVIDENCE = 31  # index 0: the result certificates that phones have shown, and the chain lacks
     ACTIVITY = 32  # by round: the phones that have joined, voted or confirmed in it
     SIGNED_PHONES = 33  # by height: the phones whose receipts this server has signed
+    DENIED_VOTE = 34  # by height: the attempt in which this peer has denied a phone's vector
+    REFUSAL = 35  # by round: the digest of the saved vote for which others got `already_voted`
     # By 1 + the index of a part, named by the file's digest. Index 0 lists the files, and the
     # voters that are ready for the announced task.
     TASK_FILE = 40

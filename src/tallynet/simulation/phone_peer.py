@@ -132,6 +132,7 @@ class PhonePeer:
         server = self._servers[wait_id] = parse_server_url(request.url)
         route = f"{'GET' if request.body is None else 'PUT'} /v1/{request.route}"
         query = {name: str(value) for name, value in request.query.items()}
+        query["authorization"] = request.authorization
         self._messages.append((server, PhoneRequest(0, wait_id, route, query, request.body or b"")))
         if (answer := await _suspend_task(wait_id)) is None:
             raise ServerError("no_answer", "the connection has failed or timed out")

@@ -15,6 +15,7 @@ HEIGHT_TABLES = (
     Table.VOTE_IDS,
     Table.CHOSEN,
     Table.SIGNED_PHONES,
+    Table.DENIED_VOTE,
 )
 
 
@@ -39,5 +40,6 @@ def discard_abandoned_rows(
 def _discard_rows(disk: Disk, history: History, first_height: int, first_round: int) -> None:
     disk.discard_rows(Table.DECISION, history.height)
     disk.discard_rows(Table.VOTE, first_round)
+    disk.discard_rows(Table.REFUSAL, first_round)
     for table in HEIGHT_TABLES:
         disk.discard_rows(table, first_height)

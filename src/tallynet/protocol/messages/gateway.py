@@ -73,6 +73,12 @@ class PhoneVectorReply(Message, tag=181):
     has_vector: bool
 
 
+class SigningPhones(Message, tag=182):
+    """The phones that have signed a read at the sender. It needs cluster version 8."""
+
+    phones: PeerSet
+
+
 class TunneledMessage(Message, tag=118):
     """From one listed server to another, through a third peer. See roles/gateway/tunnel.py."""
 

@@ -1,4 +1,4 @@
-"""Lets a worker answer the `GET /v1/state` that begins a visit, without its peer.
+"""Lets a worker answer an unsigned `GET /v1/state` that begins a visit, without its peer.
 
 The peer passes its state's version with each connection. An answer of that version is what the
 peer would have answered when it accepted the connection, and so after the phone began its request.

@@ -94,6 +94,7 @@ class _Request:
     header_bytes: int = 0  # of the target, the headers and the trailers
     content_length: int = 0
     expects_continue: bool = False
+    authorization: str = ""
     body: bytearray = field(default_factory=bytearray)
     has_body: bool = False  # it is set when `body` is taken
     is_complete: bool = False
@@ -146,6 +147,8 @@ class _HttpConnection:
         if (name := name.lower()) == b"content-length":
             with contextlib.suppress(ValueError):  # `on_body` checks the size too
                 self._requests[-1].content_length = int(value)
+        elif name == b"authorization":
+            self._requests[-1].authorization = value.decode(errors="replace")
         elif name == b"expect":
             self._requests[-1].expects_continue = value.strip().lower() == b"100-continue"
 
@@ -262,7 +265,7 @@ class _HttpConnection:
         return body
 
     def _find_answer(self, request: _Request) -> Answer | None:
-        if self._request_count > 1 or request.has_body:
+        if self._request_count > 1 or request.has_body or request.authorization:
             return None
         age_seconds = time.monotonic() - self._order.accept_time
         key = (request.route, request.query)
@@ -270,12 +273,13 @@ class _HttpConnection:
 
     def _submit_request(self, request: _Request, body: bytes) -> Answer | None:
         """Return the refusal, if the peer does not get it."""
+        query = dict(urllib.parse.parse_qsl(request.query.decode(errors="replace"), True))
         message = PhoneRequest(
             next(self._frontend.request_ids),
             self._order.connection_id,
             request.start_time,
             request.route,
-            dict(urllib.parse.parse_qsl(request.query.decode(errors="replace"), True)),
+            query | {"authorization": request.authorization},
             body,
             is_first=self._request_count == 1,
         )
@@ -288,7 +292,7 @@ class _HttpConnection:
 
     def _handle_answer(self, request: _Request, answer: Answer) -> None:
         self._is_waiting = False
-        if not request.has_body:
+        if not (request.has_body or request.authorization):
             self._frontend.cache.add_answer((request.route, request.query), answer)
         if self._tls.is_writable:  # otherwise it is closed
             self._send_answer(request, answer)

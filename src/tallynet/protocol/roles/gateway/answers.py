@@ -15,6 +15,7 @@ STATUS_CODES = {
     "other_key": 403,
     "revoked": 403,
     "not_permitted": 403,
+    "signature_required": 403,
     "unknown_route": 404,
     "unknown_task": 404,
     "missing_task_file": 404,  # the `Retry-After` of a 503 would also delay the phone's votes
@@ -24,6 +25,7 @@ STATUS_CODES = {
     "wrong_task": 409,
     "unknown_base": 409,
     "other_result": 409,
+    "vector_denied": 409,
     "other_list": 409,
     "labels_lost": 410,
     "too_large": 413,

@@ -3,8 +3,11 @@
 from functools import lru_cache
 from typing import TypeVar
 
+import msgspec
+
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.genesis import Member
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.roles.gateway.admitted_phones import AdmittedPhones
 from tallynet.protocol.roles.gateway.answers import RefusalError
@@ -28,6 +31,7 @@ from tallynet.voter_protocol.statements import (
     ServerList,
     Statement,
     Task,
+    Ticket,
     Vote,
     pad_vote_id,
 )
@@ -87,6 +91,20 @@ class ChainView:
         if not signed.is_signed_by(voter, member.signing_key):
             raise RefusalError("invalid_signature", f"the key of voter {voter} has not signed")
         return statement
+
+    def verify_ticket(self, ticket: Ticket) -> Member:
+        try:
+            member = msgspec.msgpack.decode(ticket.authorization, type=Member)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise RefusalError(
+                "invalid_ticket", f"its authorization is invalid: {error}"
+            ) from error
+        actual = (member.index, member.signing_key or ticket.public_key, member.is_intermittent)
+        if actual != (ticket.voter, ticket.public_key, True):
+            raise RefusalError("invalid_ticket", "its authorization is for another phone")
+        if not self._history.keyring.is_authorized(member):
+            raise RefusalError("invalid_ticket", "no current enrollment key has signed it")
+        return member
 
     def is_listed(self, round_number: int, voter: int) -> bool:
         """Return whether a decision lists a vote of `voter`. The round may be the open one."""

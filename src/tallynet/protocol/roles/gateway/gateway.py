@@ -19,6 +19,7 @@ from tallynet.protocol.messages.gateway import (
     PhoneVectorRequest,
     SignatureReply,
     SignatureRequest,
+    SigningPhones,
     TunneledMessage,
 )
 from tallynet.protocol.replication.finality import Finality
@@ -31,6 +32,7 @@ from tallynet.protocol.roles.gateway.collector import CertificateCollector
 from tallynet.protocol.roles.gateway.evidence import Evidence
 from tallynet.protocol.roles.gateway.phone_votes import PhoneVotes
 from tallynet.protocol.roles.gateway.presence import PhonePresence
+from tallynet.protocol.roles.gateway.read_access import ReadAccess
 from tallynet.protocol.roles.gateway.results import Results
 from tallynet.protocol.roles.gateway.routes import Routes
 from tallynet.protocol.roles.gateway.signer import Signer
@@ -54,6 +56,7 @@ def build_plain_handlers(
         SignatureRequest,
         SignatureReply,
         PhoneVectorReply,
+        SigningPhones,
     )
     return {
         **dict.fromkeys(ignored_types, lambda *_: None),
@@ -104,12 +107,20 @@ class Gateway:
         )
         results = Results(environment, disk, labels, view, collector, list_lost_rounds)
         votes = PhoneVotes(
-            environment, detector, history, labels, view, collector, task_files.readiness
+            environment,
+            detector,
+            history,
+            labels,
+            view,
+            collector,
+            task_files.readiness,
+            height_states.denials,
         )
         self._presence = presence = PhonePresence(environment, detector, history, view, is_ready)
         self._activity = activity = PhoneActivity(environment, detector, disk, history, finality)
         self.polls = ChainPolls(environment, detector, random, history, finality)
-        self._searches = VectorSearches(environment, detector, history, self.polls)
+        self._searches = VectorSearches(environment, detector, history, self.polls, view.vote_ids)
+        self.access = ReadAccess(environment, history, view)
         self._history = history
         self._votes = votes
         self._vote_ids = view.vote_ids
@@ -144,6 +155,7 @@ class Gateway:
             presence,
             self.polls,
             self._searches,
+            self.access,
             explain_outage,
         )
         self.handlers: dict[type, Callable[[int, Any], None]] = {
@@ -154,7 +166,8 @@ class Gateway:
             PhoneVectorRequest: partial(
                 answer_vector_request, environment, history, height_states, votes.is_pending
             ),
-            PhoneVectorReply: self._searches.handle_reply,
+            PhoneVectorReply: self._handle_vector_reply,
+            SigningPhones: self.access.handle_report,
             TunneledMessage: partial(tunnel.handle_message, self._dispatch_content),
         }
 
@@ -183,6 +196,10 @@ class Gateway:
         if (send_answer := self._unanswered.pop(request_id, None)) is not None:
             send_answer(answer)
 
+    def _handle_vector_reply(self, sender: int, reply: PhoneVectorReply) -> None:
+        self._searches.handle_reply(sender, reply)
+        self._votes.handle_vector_reply(sender, reply)
+
     def _dispatch_content(self, source: int, content: Content) -> None:
         self.handlers[type(content)](source, content)
 
@@ -208,6 +225,7 @@ class Gateway:
         self._collector.check_timeouts()
         self._presence.check_timeouts()
         self._searches.check_timeouts()
+        self.access.check_timeouts()
         if self._history.keyring.has_phones and not self.signer.explain_refusal():
             self._activity.check_timeouts()
             if self._vote_ids.index_next_batch():

@@ -1,4 +1,4 @@
-"""The query parameters of the voter protocol's routes."""
+"""The query parameters of the voter protocol's routes, and what its frontend adds to them."""
 
 from collections.abc import Mapping
 from typing import Annotated
@@ -25,6 +25,8 @@ class Parameters(Struct, frozen=True):
     offset: _Index = 0
     attempt: _Index = 0
     file: Annotated[str, Meta(pattern="^([0-9a-f]{64})?$")] = ""
+    authorization: str = ""  # the header of that name
+    address: str = ""  # the client's address group
 
 
 def parse_parameters(query: Mapping[str, str]) -> Parameters:

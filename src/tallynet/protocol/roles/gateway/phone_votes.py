@@ -23,6 +23,7 @@ from tallynet.protocol.messages.gateway import (
     PhoneAdmitRequest,
     PhoneUpload,
     PhoneUploadRequest,
+    PhoneVectorReply,
     SignatureRequest,
 )
 from tallynet.protocol.placement.layout import Cell
@@ -30,6 +31,7 @@ from tallynet.protocol.roles.gateway.answers import CertificateCallback, Refusal
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subject
 from tallynet.protocol.roles.gateway.transcoding import EncodedVote, transcode_vote
+from tallynet.protocol.services.tallying.vote_denials import VoteDenials
 from tallynet.protocol.services.task_files.readiness import TaskReadiness
 from tallynet.tally.codec import VectorCodec
 from tallynet.voter_protocol.certificates import Signed
@@ -58,11 +60,13 @@ class _Format(NamedTuple):
 class _PendingVote:
     statement: Vote
     attempt: int  # the open one at its arrival
+    sent_attempt: int  # the open one when the phone sent it, or 0 if the phone does not say
     payload: Payload | None  # without it, the gateway only asks for the receipt of a listed voter
     pending_request: PendingRequest
     ask_signers: Callable[[], None]
     vote_format: _Format | None = None  # of the last job
     encoded: EncodedVote | None = None  # its result
+    delegate: int | None = None  # that of the last upload
 
 
 class PhoneVotes:
@@ -75,6 +79,7 @@ class PhoneVotes:
         view: ChainView,
         collector: CertificateCollector,
         readiness: TaskReadiness,
+        denials: VoteDenials,
     ) -> None:
         self._outbox = environment.outbox
         self._index = environment.identity.index
@@ -85,6 +90,7 @@ class PhoneVotes:
         self._view = view
         self._collector = collector
         self._readiness = readiness
+        self._denials = denials
         self._pending: dict[Subject, _PendingVote] = {}
         self._transcoding_count = 0
 
@@ -98,7 +104,11 @@ class PhoneVotes:
         return is_open and not self._view.is_listed(vote.round_number, vote.voter)
 
     def submit_vote(
-        self, vote: Vote, payload: Payload | None, callback: CertificateCallback
+        self,
+        vote: Vote,
+        payload: Payload | None,
+        callback: CertificateCallback,
+        sent_attempt: int,
     ) -> None:
         """The caller has verified `vote`. While a vote of the phone is pending, that one stands."""
 
@@ -106,6 +116,8 @@ class PhoneVotes:
             self._pending.pop(subject, None)
             if isinstance(outcome, Signed):
                 self._readiness.add_voter(vote.voter, vote.ready_file_digest)
+            elif is_other_request and self.needs_vector(vote):  # the refusal is not about this one
+                outcome = RefusalError("unavailable", "another vote of this phone was pending")
             callback(outcome)
 
         subject = Subject(Receipt, vote.round_number, vote.voter)
@@ -114,8 +126,15 @@ class PhoneVotes:
                 subject, receipts=((vote.round_number, vote.voter),)
             )
             self._pending[subject] = _PendingVote(
-                vote, self._history.epoch.attempt, payload, PendingRequest(self._detector), sender
+                vote,
+                self._history.epoch.attempt,
+                sent_attempt,
+                payload,
+                PendingRequest(self._detector),
+                sender,
             )
+        pending = self._pending[subject]
+        is_other_request = (pending.statement, pending.sent_attempt) != (vote, sent_attempt)
         self._collector.collect_certificate(
             subject, partial(self._send_requests, subject), handle_outcome
         )
@@ -125,17 +144,42 @@ class PhoneVotes:
         return pending is not None and pending.statement.vote_id == vote_id
 
     def handle_upload_request(self, sender: int, request: PhoneUploadRequest) -> None:
+        """Only now is a vote refused for its age: one that the cell has admitted gets a receipt."""
         epoch, voter = self._history.epoch, request.voter
-        pending = self._pending.get(Subject(Receipt, epoch.round_number, voter))
+        pending = self._pending.get(subject := Subject(Receipt, epoch.round_number, voter))
         if request.height != epoch.height or pending is None:
             return
-        if (cell := epoch.layout.get_cell(voter)) and (encoded := self._encode_vote(pending, cell)):
+        if self._denials.is_denied(voter, pending.statement.vote_id, pending.sent_attempt or 1):
+            self._refuse_denied_vote(subject)
+        elif pending.attempt != epoch.attempt or 0 < pending.sent_attempt < epoch.attempt:
+            self._refuse_aborted_vote(subject)
+        elif (cell := epoch.layout.get_cell(voter)) and (
+            encoded := self._encode_vote(pending, cell)
+        ):
             fragments = encoded.fragments if request.delegate == self._index else None
             vote_id = pending.statement.vote_id
             upload = PhoneUpload(epoch.height, voter, vote_id, encoded.slices, fragments)
             self._outbox.send_message(request.delegate, upload)
+            pending.delegate = request.delegate
             # The cell now waits for this vote, and the round can end before its receipt is signed.
             self._readiness.add_voter(voter, pending.statement.ready_file_digest)
+
+    def handle_vector_reply(self, sender: int, reply: PhoneVectorReply) -> None:
+        """The delegate can have a denial that this server lacks, and then ignores the upload."""
+        subject = Subject(Receipt, self._history.epoch.round_number, reply.voter)
+        is_denial = reply.height == self._history.height and not reply.has_vector
+        is_pending = self.is_pending(reply.voter, reply.vote_id)
+        if is_denial and is_pending and self._pending[subject].delegate == sender:
+            self._refuse_denied_vote(subject)
+
+    def _refuse_denied_vote(self, subject: Subject) -> None:
+        message = "an inquiry has denied this vector, and the request names no later attempt"
+        self._collector.finish_collection(subject, RefusalError("vector_denied", message))
+
+    def _refuse_aborted_vote(self, subject: Subject) -> None:
+        """That of a phone which has stopped could displace one that a recovery would count."""
+        message = f"attempt {self._history.epoch.attempt} has begun; send the vote again"
+        self._collector.finish_collection(subject, RefusalError("unavailable", message))
 
     def _encode_vote(self, pending: _PendingVote, cell: Cell) -> EncodedVote | None:
         """Return None while a job transcodes it. A new height can need another format."""
@@ -178,9 +222,8 @@ class PhoneVotes:
             self._collector.batcher.ask_signers(SignatureRequest(0, late_voters=(voter,)))
             message = f"round {round_number} is decided, and has no receipt for voter {voter}"
             self._collector.finish_collection(subject, RefusalError("round_closed", message))
-        elif pending.attempt != epoch.attempt:  # a stopped phone's could displace a recoverable one
-            message = f"attempt {pending.attempt} was aborted; send the vote again"
-            self._collector.finish_collection(subject, RefusalError("unavailable", message))
+        elif pending.attempt != epoch.attempt:
+            self._refuse_aborted_vote(subject)
         elif pending.payload is not None and (cell := epoch.layout.get_cell(voter)) is not None:
             if self._encode_vote(pending, cell) is not None:
                 self._announce_vote(pending, cell)

@@ -1,7 +1,7 @@
 """The certificates and the labels of decided rounds, in the form that phones download."""
 
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from functools import lru_cache
 
 from tallynet.protocol.chain.labels import LabelStore
@@ -10,14 +10,14 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.roles.gateway.answers import CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_view import CACHED_ROUND_COUNT, ChainView
+from tallynet.protocol.roles.gateway.client_shares import SharedRateLimiter
 from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subject
-from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.voter_protocol.bodies import Transfer
 from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.codec import PayloadCodec
 from tallynet.voter_protocol.statements import DecidedResult, FinalResult, Result, Task
 
-# Anyone can ask for any round, and one that is not cached costs tens of milliseconds.
+# A client can ask for any round, and one that is not cached costs tens of milliseconds.
 COLD_READS_PER_SECOND, COLD_READ_BURST = 4, 32
 
 
@@ -40,11 +40,10 @@ class Results:
         self._collector = collector
         self._list_lost_rounds = list_lost_rounds
         self._certificates: OrderedDict[tuple[Subject, int], Signed] = OrderedDict()  # with a list
-        self._cold_reads = RateLimiter(
-            "reads of old rounds", COLD_READS_PER_SECOND, COLD_READ_BURST, "overloaded"
+        self._cold_reads = SharedRateLimiter(
+            "reads of old rounds", COLD_READS_PER_SECOND, COLD_READ_BURST
         )
-        # Neither caches an exception.
-        self._get_payload = lru_cache(2 * CACHED_ROUND_COUNT)(self._encode_labels)
+        self._payloads: OrderedDict[tuple[int, bool], tuple[Transfer, bytes]] = OrderedDict()
         self._get_codec = lru_cache(3)(self._build_codec)
 
     def find_codec(self, round_number: int, base_round: int) -> PayloadCodec | None:
@@ -56,14 +55,24 @@ class Results:
             return None
         return self._get_codec(task, base_round)
 
-    def get_payload(self, round_number: int, has_base: bool) -> tuple[Transfer, bytes]:
-        return self._get_payload(round_number, has_base and round_number > 1)
+    def get_payload(
+        self, round_number: int, has_base: bool, client: Hashable
+    ) -> tuple[Transfer, bytes]:
+        if (key := (round_number, has_base and round_number > 1)) not in self._payloads:
+            self.limit_cold_read(round_number, client)
+            self._payloads[key] = self._encode_labels(*key)
+            if len(self._payloads) > 2 * CACHED_ROUND_COUNT:
+                self._payloads.popitem(last=False)
+        self._payloads.move_to_end(key)
+        return self._payloads[key]
 
     def are_labels_lost(self, round_number: int) -> bool:
         is_here = self._labels.has_labels(round_number)
         return not is_here and round_number in self._list_lost_rounds()
 
-    def find_certificate(self, round_number: int, is_final: bool) -> Signed | None:
+    def find_certificate(
+        self, round_number: int, is_final: bool, client: Hashable
+    ) -> Signed | None:
         """Return one that this server has collected under the newest list. It needs no quorum."""
         key = (_build_subject(round_number, is_final), self._view.server_list.sequence)
         if key in self._certificates:
@@ -71,7 +80,7 @@ class Results:
             return self._certificates[key]
         if not is_final:
             return None
-        self.limit_cold_read(round_number)
+        self.limit_cold_read(round_number, client)
         if (row := self._disk.read_row(Key(Table.CERTIFICATE, round_number))) is None:
             return None
         certificate = Signed.decode_record(row)
@@ -110,17 +119,16 @@ class Results:
             self._certificates.popitem(last=False)
         return True
 
-    def limit_cold_read(self, round_number: int) -> None:
+    def limit_cold_read(self, round_number: int, client: Hashable) -> None:
         """The last two final rounds are exempt, so readers of older ones cannot delay a round."""
         if round_number < self._view.get_status().last_final_round - 1:
-            self._cold_reads.take_token(None, self._clock.now)
+            self._cold_reads.take_token(client, self._clock.now)
 
     def _build_codec(self, task: Task, base_round: int) -> PayloadCodec:
         base = self._labels.read_labels(base_round) if base_round else None
         return PayloadCodec(task, None if base is None else base.vector)
 
     def _encode_labels(self, round_number: int, has_base: bool) -> tuple[Transfer, bytes]:
-        self.limit_cold_read(round_number)
         if (labels := self._labels.fetch_labels(round_number)) is None:
             if round_number in self._list_lost_rounds():
                 raise RefusalError("labels_lost", f"no server has those of round {round_number}")

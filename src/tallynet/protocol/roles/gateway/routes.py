@@ -2,7 +2,7 @@
 
 import contextlib
 import hashlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
@@ -13,11 +13,11 @@ from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.genesis import Member
 from tallynet.protocol.messages.task_files import MAX_PART_BYTES
 from tallynet.protocol.roles.gateway.answers import Answer, CertificateCallback, RefusalError
 from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
 from tallynet.protocol.roles.gateway.chain_view import ChainView
+from tallynet.protocol.roles.gateway.client_shares import SharedRateLimiter
 from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subject
 from tallynet.protocol.roles.gateway.evidence import Evidence
 from tallynet.protocol.roles.gateway.label_pacer import LabelPacer
@@ -26,6 +26,7 @@ from tallynet.protocol.roles.gateway.parameters import Parameters, parse_paramet
 from tallynet.protocol.roles.gateway.phone_votes import Payload, PhoneVotes
 from tallynet.protocol.roles.gateway.presence import PhonePresence
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
+from tallynet.protocol.roles.gateway.read_access import ReadAccess
 from tallynet.protocol.roles.gateway.results import Results
 from tallynet.protocol.roles.gateway.uploads import PartialUploads
 from tallynet.protocol.roles.gateway.vector_search import VectorSearches
@@ -60,7 +61,7 @@ from tallynet.voter_protocol.statements import (
 PHONE_REQUESTS_PER_SECOND, PHONE_REQUEST_BURST = 1, 32
 # Those of a running phone follow the rounds and its application, and cost no signature.
 READS_PER_SECOND, READ_BURST = 20, 100
-# Anyone can ask for them. This is at most 50 MB/s, and about a tenth of the event loop's time.
+# All clients share them. This is at most 50 MB/s, and about a tenth of the event loop's time.
 TASK_PARTS_PER_SECOND, TASK_PART_BURST = 200, 50
 MAX_PACED_TASK_PART_BYTES = 2**14  # the signatures of a thin uplink queue behind it
 
@@ -73,6 +74,7 @@ class _Request(NamedTuple):
     parameters: Parameters
     body: Body
     send_answer: Callable[[Answer], None]
+    client: Hashable = None  # of a GET: the phone that has signed it, or else the address
 
 
 class Routes:
@@ -91,6 +93,7 @@ class Routes:
         presence: PhonePresence,
         polls: ChainPolls,
         searches: VectorSearches,
+        access: ReadAccess,
         explain_outage: Callable[[], str],
     ) -> None:
         """`explain_outage` returns why this server cannot serve the open round, or ""."""
@@ -108,12 +111,13 @@ class Routes:
         self._presence = presence
         self._polls = polls
         self._searches = searches
+        self._access = access
         self._index = environment.identity.index
         self._explain_outage = explain_outage
         self.handle_read: ReadHandler | None = None  # the driver sets it
         self._read_limiter = RateLimiter("reads of a phone", READS_PER_SECOND, READ_BURST)
-        self._task_limiter = RateLimiter(
-            "parts of task files", TASK_PARTS_PER_SECOND, TASK_PART_BURST, "overloaded"
+        self._task_limiter = SharedRateLimiter(
+            "parts of task files", TASK_PARTS_PER_SECOND, TASK_PART_BURST
         )
         self._uploads = PartialUploads(environment.identity.timing)
         self._pacer = LabelPacer(environment, history)
@@ -128,7 +132,8 @@ class Routes:
 
         With 0, no answer is reusable: a request could be refused, or is paced.
         """
-        if self._explain_outage() or self._pacer.is_limited or self._is_removed():
+        is_restricted = self._access.is_required or self._pacer.is_limited
+        if is_restricted or self._explain_outage() or self._is_removed():
             return 0
         state = (self._view.get_status(), len(self._history.keyring.server_lists))
         if state != self._state:
@@ -156,8 +161,15 @@ class Routes:
             count = len(self._history.keyring.server_lists)
             if parameters.list_sequence < count and self._is_removed():
                 self._send_body(request, 202)  # the later lists name its successors
-            else:
+            elif not route.startswith("GET "):
                 handler(self, request)
+            elif parameters.list_sequence < count and self._access.is_required:
+                self._send_body(request, 202, repeat=b"")  # the lists are public
+            else:
+                voter = self._access.identify_reader(parameters.authorization)
+                handler(
+                    self, request._replace(client=parameters.address if voter is None else voter)
+                )
         except (FormatError, VerificationError) as error:
             send_answer(RefusalError("invalid_request", str(error)).answer)
         except RefusalError as error:
@@ -173,7 +185,7 @@ class Routes:
         self._view.check_not_revoked(ticket.voter)
         registry, is_accepted = self._history.epoch.registry, True
         if (member := registry.find_member(ticket.voter)) is None:
-            if (member := self._verify_ticket(ticket)).signing_key:  # see `submit_signing_key`
+            if (member := self._view.verify_ticket(ticket)).signing_key:  # see `submit_signing_key`
                 is_accepted = self._membership.phones.add_join(member)
         elif member.signing_key == ticket.public_key:
             if ticket.voter in registry.members:
@@ -190,7 +202,7 @@ class Routes:
     def _record_duplicate(self, ticket: Ticket) -> None:
         """The removal of that index then needs `--force`, since it would hit the other device."""
         with contextlib.suppress(RefusalError):
-            member = self._verify_ticket(ticket)
+            member = self._view.verify_ticket(ticket)
             registered = self._history.epoch.registry.find_member(ticket.voter)
             if registered is not None and member.public_key != registered.public_key:
                 record_duplicate_index(self._disk, ticket.voter)
@@ -203,20 +215,6 @@ class Routes:
             if statement_type in (Vote, Presence):
                 raise RefusalError("not_registered", f"voter {statement.voter} has expired")
         return statement
-
-    def _verify_ticket(self, ticket: Ticket) -> Member:
-        try:
-            member = msgspec.msgpack.decode(ticket.authorization, type=Member)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise RefusalError(
-                "invalid_ticket", f"its authorization is invalid: {error}"
-            ) from error
-        actual = (member.index, member.signing_key or ticket.public_key, member.is_intermittent)
-        if actual != (ticket.voter, ticket.public_key, True):
-            raise RefusalError("invalid_ticket", "its authorization is for another phone")
-        if not self._history.keyring.is_authorized(member):
-            raise RefusalError("invalid_ticket", "no current enrollment key has signed it")
-        return member
 
     def _handle_state(self, request: _Request) -> None:
         parameters, status = request.parameters, self._view.get_status()
@@ -232,7 +230,7 @@ class Routes:
         has_result = round_number <= status.last_decided_round
         # The next result has that hash itself.
         if 0 < parameters.after <= status.last_final_round and not (is_next and has_result):
-            sections["held_hash"] = self._read_decision_hash(parameters.after)
+            sections["held_hash"] = self._read_decision_hash(parameters.after, request.client)
         if not has_result:
             self._check_availability()
             self._send_body(request, 200, version, **sections)
@@ -242,13 +240,14 @@ class Routes:
         is_skipped = may_skip and self._results.are_labels_lost(round_number)
         if not (is_skipped or (is_next and parameters.decided)):
             has_base = is_next and bool(parameters.base)
-            transfer, payload = self._results.get_payload(round_number, has_base)
+            transfer, payload = self._results.get_payload(round_number, has_base, request.client)
             if parameters.payload == transfer.payload_digest.hex():
                 transfer = replace(transfer, offset=min(parameters.offset, transfer.size))
             sections |= {"transfer": transfer, "payload": payload[transfer.offset :]}
         if not is_final:  # a server that is cut off would hide that the round has become final
             self._check_availability()
-        if (certificate := self._results.find_certificate(round_number, is_final)) is not None:
+        certificate = self._results.find_certificate(round_number, is_final, request.client)
+        if certificate is not None:
             version = 0 if is_skipped else version  # lost labels can return
             self._send_certificate(request, certificate, version, **sections)
             return
@@ -257,9 +256,9 @@ class Routes:
         send_certificate: CertificateCallback = partial(self._send_certificate, request, **sections)
         self._results.collect_certificate(round_number, is_final, send_certificate)
 
-    def _read_decision_hash(self, round_number: int) -> bytes:
+    def _read_decision_hash(self, round_number: int, client: Hashable) -> bytes:
         if not self._view.is_hash_cached(round_number):
-            self._results.limit_cold_read(round_number)
+            self._results.limit_cold_read(round_number, client)
         return self._view.get_decision_hash(round_number)
 
     def _handle_confirmation(self, request: _Request) -> None:
@@ -275,7 +274,7 @@ class Routes:
         if round_number > self._history.last_final_round:
             raise RefusalError("unavailable", f"round {round_number} is not decided on this server")
         if round_number < self._view.vote_ids.first_round:  # its vote ids are not in memory
-            self._results.limit_cold_read(round_number)
+            self._results.limit_cold_read(round_number, voter)
         if confirmation.decision_hash != (expected := self._view.get_decision_hash(round_number)):
             message = f"the decision_hash of round {round_number} is {expected.hex()}"
             raise RefusalError("other_result", message)
@@ -312,7 +311,8 @@ class Routes:
                 self._send_body(request, 202, transfer=data)
                 return
             payload = Payload(self._get_codec(vote, transfer.base_round), data)
-        self._votes.submit_vote(vote, payload, partial(self._send_certificate, request))
+        send_receipt = partial(self._send_certificate, request)
+        self._votes.submit_vote(vote, payload, send_receipt, request.parameters.attempt)
 
     def _get_codec(self, vote: Vote, base_round: int) -> PayloadCodec:
         if base_round not in (0, vote.round_number - 1):
@@ -335,11 +335,11 @@ class Routes:
             raise RefusalError("unknown_task", f"no task has the file {request.parameters.file!r}")
         if offset >= file.file_size:
             raise FormatError(f"offset is {offset}; expected 0 to {file.file_size - 1}")
-        self._task_limiter.take_token(None, self._clock.now)
+        self._task_limiter.take_token(request.client, self._clock.now)
         max_bytes = MAX_PACED_TASK_PART_BYTES if self._pacer.is_limited else MAX_PART_BYTES
         if (part := self._task_files.store.read_part(file_digest, offset, max_bytes)) is None:
             raise RefusalError("missing_task_file", "this server is fetching the task's file")
-        if (refusal := self._pacer.reserve_uplink(len(part))) is not None:
+        if (refusal := self._pacer.reserve_uplink(len(part), request.client)) is not None:
             raise refusal
         transfer = Transfer(0, file.file_size, file_digest, offset)
         self._send_body(request, 200, transfer=transfer, payload=part)
@@ -441,7 +441,7 @@ class Routes:
         **sections: Any,
     ) -> None:
         if isinstance(outcome, Signed) and (payload := sections.get("payload")):
-            outcome = self._pacer.reserve_uplink(len(payload)) or outcome
+            outcome = self._pacer.reserve_uplink(len(payload), request.client) or outcome
         if isinstance(outcome, RefusalError):
             request.send_answer(outcome.answer)
         else:

@@ -10,6 +10,7 @@ from tallynet.protocol.records.cell_log import get_vote_id, is_id_of_vote
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.voter.sent_vectors import SentVectors
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.protocol.versions import VERSION_8
 
 
 class ListedVote:
@@ -46,12 +47,25 @@ class ListedVote:
         state = VoteState.ROUND_CLOSED
         if self._index in final.participants:
             state = self.compare_vote(round_number, digest)
+        elif self.record_refusal(round_number) not in (None, digest):
+            state = VoteState.ALREADY_VOTED  # as it was while the round was open
         if state is VoteState.ACKNOWLEDGED:
             return VoteResult(state, decision.attempt)
         # An acknowledgement stays true after an abort: the record lists its attempt as aborted.
         if earlier_attempt and state is not VoteState.PENDING:
             state = VoteState.ACKNOWLEDGED
         return VoteResult(state, earlier_attempt)
+
+    def record_refusal(self, round_number: int) -> bytes | None:
+        """Return the digest of the saved vote, and keep it beyond the retention of that vote."""
+        digest = self._disk.read_row(key := Key(Table.REFUSAL, round_number))
+        if (saved := read_saved_vote(self._disk, round_number)) is None:
+            return digest
+        version = self._history.epoch.settings.cluster_version
+        if digest != saved.digest and version >= VERSION_8:
+            self._disk.write_row(key, saved.digest)
+            self._disk.request_sync()
+        return saved.digest
 
     def compare_vote(self, round_number: int, digest: bytes) -> VoteState:
         """The round must list this peer. Repeat the call while it returns `PENDING`."""

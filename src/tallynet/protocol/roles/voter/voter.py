@@ -124,7 +124,10 @@ class Voter:
             return result
         if is_sent := self._listed_vote.sent_vectors.check_sent(vote.digest):
             return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote.digest))
-        return VoteResult(VoteState.CATCHING_UP) if is_sent is None else result
+        if is_sent is None:
+            return VoteResult(VoteState.CATCHING_UP)
+        self._listed_vote.record_refusal(self._epoch.round_number)
+        return result
 
     def _check_vote(self, vote: Vote) -> VoteResult:
         if self.is_listed:

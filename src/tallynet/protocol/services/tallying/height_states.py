@@ -36,13 +36,14 @@ from tallynet.protocol.records.decision import Abort, Decision, Final
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.services.tallying.batch_rebuilder import BatchRebuilder
-from tallynet.protocol.services.tallying.fragment_store import FragmentStore
+from tallynet.protocol.services.tallying.fragment_store import FragmentStore, VoteKey
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
 from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.stored_sums import BlobStore, PendingTally, StoredSums
 from tallynet.protocol.services.tallying.task_output import compute_root_digest
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
+from tallynet.protocol.services.tallying.vote_denials import VoteDenials
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.protocol.services.tallying.voter_connections import VoterConnections
 from tallynet.protocol.services.tallying.work_queue import WorkGroup, WorkQueue
@@ -101,6 +102,7 @@ class HeightStates:
         self._fetch_codec = fetch_codec
         self._blobs = blobs
         self.connections = VoterConnections(environment, detector, history)
+        self.denials = VoteDenials(disk, history)
         self._work = WorkQueue(
             environment.clock,
             environment.outbox.submit_job,
@@ -114,6 +116,7 @@ class HeightStates:
         self._counts: dict[int, HeightCounts] = {}
         self._height_states: dict[int, HeightState] = {}
         self._expiries: dict[int, float] = {}
+        self._vote_keys: dict[int, set[VoteKey]] = {}  # by height without a store; see `has_vote`
         # By (height, cell index): the ids of a lost closed set that its voters have sent so far.
         self._collected_ids: dict[tuple[int, int], Admissions] = {}
 
@@ -165,6 +168,17 @@ class HeightStates:
             if height == self._history.get_last_height(store.epoch.round_number):
                 self._add_runner(state, None)
         return self._height_states[height]
+
+    def has_vote(self, height: int, vote: VoteKey) -> bool:
+        """Return whether `height`, which is of the open round, has a fragment of `vote` here.
+
+        It loads no store, which would build an epoch, and could displace the counts of another.
+        """
+        if (store := self._stores.get(height)) is not None:
+            return vote in store.fragment_store.locations
+        if height not in self._vote_keys:
+            self._vote_keys[height] = set(FragmentStore(self._disk, self._random, height).locations)
+        return vote in self._vote_keys[height]
 
     def demand_fold(self, height: int, is_substitute_allowed: bool = True) -> Manifest | None:
         """Have the tally of the ledger that follows the decided `height` stored as blobs.
@@ -223,6 +237,8 @@ class HeightStates:
 
     def end_height(self, decision: Decision) -> None:
         """Keep what this peer has counted, which a sum or a fold needs next, and nothing else."""
+        for height in self._vote_keys.keys() - self._history.epoch.ledger.needed_heights:
+            del self._vote_keys[height]
         for height, expired in list(self._stores.items()):  # their folds may never finish
             if expired.epoch.round_number < self._history.first_retained_round:
                 self.unload_height(height)
@@ -298,6 +314,7 @@ class HeightStates:
         return plan if plan is not None and plan.needs_fold else None
 
     def _add_store(self, epoch: Epoch, fragments: FragmentStore) -> None:
+        self._vote_keys.pop(epoch.height, None)
         self._expiries[epoch.height] = self._clock.now + self._timing.demand_lease_seconds
         self._stores[epoch.height] = VoteStore(
             self._environment,

@@ -1,7 +1,6 @@
 """What this peer stores of one attempt's votes: fragments and closed sets."""
 
 import itertools
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -66,9 +65,6 @@ class VoteStore:
         self.fragment_store = fragment_store
         self.epoch = epoch
         self.custody = Custody(history, epoch)
-        # Vectors of phones that this peer has denied having. See roles/gateway/vector_search.py.
-        self.denied_votes: set[VoteKey] = set()
-        self.denial_counts = Counter[int]()  # of `denied_votes`, by voter
         self._on_change: Callable[[], None] = lambda: None
         self._history = history
         self._closed_sets: dict[int, Admissions | None] = {}  # None: the disk has none

@@ -1,6 +1,7 @@
 package org.tallynet.voter;
 
 import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 import org.tallynet.voter.ServerList.Server;
 
@@ -23,15 +24,19 @@ final class Gateways {
     private final Application application;
     private final Failover failover;
     private final HttpsTransport transport = new HttpsTransport();
+    private final SigningKey key;
+    private int authorizedSequence; // of the server list that `authorization` names
+    private String authorization;
 
     /** A server list has replaced rounds, so the visit must begin again. */
     static final class RoundsReplaced extends Exception {
         private static final long serialVersionUID = 1;
     }
 
-    Gateways(PhoneState state, ServerList shippedList, Application application, Failover failover) {
+    Gateways(Phone phone, PhoneState state, Application application, Failover failover) {
         this.state = state;
-        this.shippedList = shippedList;
+        shippedList = phone.shippedList;
+        key = phone.key;
         this.application = application;
         this.failover = failover;
     }
@@ -68,6 +73,7 @@ final class Gateways {
                                 url,
                                 getAddressList().tlsRoot,
                                 body,
+                                body == null ? authorizeRead(namedList) : null,
                                 failover.getConnectTimeoutMillis(),
                                 failover.getRemainingMillis());
             } catch (ServerFailure failure) {
@@ -92,6 +98,18 @@ final class Gateways {
                 return new Answer(response.status, answer);
             }
         }
+    }
+
+    /** A key in secure hardware is slow, so the reads of a visit share one signature. */
+    private String authorizeRead(ServerList serverList) throws IOException, FormatException {
+        if (authorizedSequence != serverList.sequence) {
+            int voter = new Records.Ticket(state.ticket).voter;
+            byte[] statement = Records.encodeAccess(serverList, voter, state.ticket);
+            byte[] signed = Signed.signStatement(statement, voter, key);
+            authorization = "Tallynet " + Base64.getEncoder().encodeToString(signed);
+            authorizedSequence = serverList.sequence;
+        }
+        return authorization;
     }
 
     /** Only the last list is stored, since one in between may have no URL that still works. */

@@ -38,14 +38,22 @@ final class HttpsTransport {
     private SSLSocketFactory socketFactory;
     private byte[] factoryRoot;
 
-    /** Sends a GET if {@code body} is null, and otherwise a PUT. */
+    /** Sends a GET with {@code authorization} if {@code body} is null, and otherwise a PUT. */
     Response sendRequest(
-            String url, byte[] tlsRoot, byte[] body, int connectTimeoutMillis, long timeoutMillis)
+            String url,
+            byte[] tlsRoot,
+            byte[] body,
+            String authorization,
+            int connectTimeoutMillis,
+            long timeoutMillis)
             throws ServerFailure, InterruptedIOException {
         Exchange exchange;
         try {
             exchange = new Exchange(url, getSocketFactory(tlsRoot), body);
             exchange.connection.setConnectTimeout(connectTimeoutMillis);
+            if (body == null) {
+                exchange.connection.setRequestProperty("Authorization", authorization);
+            }
         } catch (IOException | GeneralSecurityException error) {
             throw new ServerFailure("no_answer", error.toString());
         }

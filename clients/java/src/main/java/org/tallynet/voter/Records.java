@@ -30,6 +30,14 @@ final class Records {
                 .toBytes();
     }
 
+    static byte[] encodeAccess(ServerList serverList, int voter, byte[] ticket) {
+        return RecordWriter.beginStatement("TLY1ACCS", serverList.networkId)
+                .writeInteger(serverList.sequence)
+                .writeInteger(voter)
+                .writeBlob(ticket)
+                .toBytes();
+    }
+
     static boolean isZero(byte[] bytes) {
         return Arrays.equals(bytes, new byte[bytes.length]);
     }

@@ -32,7 +32,7 @@ final class Visit {
         shippedTask = phone.task;
         key = phone.key;
         voter = new Records.Ticket(state.ticket).voter;
-        gateways = new Gateways(state, phone.shippedList, application, failover);
+        gateways = new Gateways(phone, state, application, failover);
         downloader = new ResultDownloader(state, gateways, phone.backlog);
         tasks = new TaskFiles(phone, state, gateways, application);
         uploader = new VoteUploader(state, gateways, tasks, key, voter);
@@ -207,7 +207,7 @@ final class Visit {
         if (state.receipt == null
                 || PhoneState.decodeReceipt(state.receipt).attempt < status.attempt) {
             try {
-                uploader.sendVote(server, isRetry);
+                uploader.sendVote(server, status.attempt, isRetry);
             } catch (ServerFailure failure) {
                 if (!isRetry && failure.code.equals("not_registered")) { // no server has admitted it
                     state.votePayload = null;

@@ -31,7 +31,7 @@ final class VoteUploader {
     }
 
     /** With {@code isRetry}, it asks for the server's offset, and sends smaller parts. */
-    void sendVote(Server server, boolean isRetry)
+    void sendVote(Server server, int attempt, boolean isRetry)
             throws IOException, ServerFailure, RoundsReplaced {
         PayloadCodec.Content vote = decodeVote();
         byte[] statement =
@@ -46,7 +46,7 @@ final class VoteUploader {
                     PayloadCodec.encodePayload(state.voteTask, vote, base.decodeLabels().vector);
             try {
                 if (difference.length < state.votePayload.length) {
-                    sendPayload(server, signed, state.lastFinalRound, difference, isRetry);
+                    sendPayload(server, signed, attempt, state.lastFinalRound, difference, isRetry);
                     return;
                 }
             } catch (ServerFailure failure) {
@@ -55,7 +55,7 @@ final class VoteUploader {
                 }
             }
         }
-        sendPayload(server, signed, 0, state.votePayload, isRetry);
+        sendPayload(server, signed, attempt, 0, state.votePayload, isRetry);
     }
 
     boolean isReceiptForStoredVote() throws FormatException {
@@ -69,7 +69,8 @@ final class VoteUploader {
     }
 
     private void sendPayload(
-            Server server, byte[] signed, int baseRound, byte[] payload, boolean isRetry)
+            Server server, byte[] signed, int attempt, int baseRound, byte[] payload,
+            boolean isRetry)
             throws IOException, ServerFailure, RoundsReplaced {
         byte[] digest = Crypto.computeHash(payload);
         int partSize = isRetry ? RETRY_PART_SIZE : FIRST_PART_SIZE;
@@ -85,7 +86,8 @@ final class VoteUploader {
                                     Transfer.encode(baseRound, payload.length, digest, offset))
                             .writeSection(Body.PAYLOAD, Arrays.copyOfRange(payload, offset, end))
                             .toBytes();
-            Gateways.Answer answer = gateways.sendRequest(server, "vote", "", request);
+            Gateways.Answer answer =
+                    gateways.sendRequest(server, "vote", "&attempt=" + attempt, request);
             if (answer.status == 200) {
                 acceptReceipt(gateways.verifyCertificate(answer));
                 return;

@@ -1,0 +1,29 @@
+"""A vector that got `already_voted` gets it again, also if the round ends without the voter."""
+
+from tallynet.protocol.interface import VoteState
+from tests.simulation.support import (
+    PROBE_COUNT,
+    TIMEOUT_SECONDS,
+    poll_vote,
+    run_round,
+    start_fleet,
+    start_peers,
+)
+
+
+def test_refusal_outlives_a_round_without_the_voter_and_its_retention():
+    simulation, (*others, voter), _ = start_fleet(7, 0, retained_round_count=1)
+    first, second = [1] * PROBE_COUNT, [2] * PROBE_COUNT
+    simulation.cut_off_peers([voter])
+    assert poll_vote(simulation, voter, first) is VoteState.PENDING
+    assert poll_vote(simulation, voter, second) is VoteState.ALREADY_VOTED
+    for _ in range(3):
+        run_round(simulation, others)
+    simulation.network.cuts.clear()
+    simulation.stop_peers([voter])
+    start_peers(simulation, [voter])
+    simulation.wait_for_catch_up([voter], TIMEOUT_SECONDS)
+
+    assert poll_vote(simulation, voter, second) is VoteState.ALREADY_VOTED
+    assert poll_vote(simulation, voter, first) is VoteState.ROUND_CLOSED
+    assert poll_vote(simulation, voter, second, round_number=2) is VoteState.ROUND_CLOSED
