@@ -144,6 +144,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Regression cases store their fault schedule](decisions/stored-fault-schedules.md)
 - [Streaming the counts, and counting while the close commits](decisions/streamed-counts.md)
 - [All votes at once, on shared cores](decisions/stretched-bursts.md)
+- [When the chain and the disks disagree about a sum](decisions/sums-after-restores.md)
 - [Encoding of partial tallies](decisions/tally-encoding.md)
 - [A participation target above the quorum, and the estimated quorum time](decisions/target-participation.md)
 - [Changing the task of a running network](decisions/task-changes.md)
@@ -204,6 +205,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
 - [clients-11: the backup of a phone lacked its labels](bugs/clients-11-backup-omits-labels.md)
 - [core-2: erased votes stayed readable in the database file](bugs/core-2-erased-votes-in-pages.md)
+- [core-3: a superseded sum of one vote outlived the erasure](bugs/core-3-superseded-sum-keeps-vote.md)
 - [core-4: a slow backup postponed the erasure until the next commit](bugs/core-4-backup-postpones-erasure.md)
 - [design-5: an exception in a phone's read or job ended the gateway](bugs/design-5-read-of-a-phone-ends-its-gateway.md)
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
@@ -331,6 +333,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-820: changing absences starve a server's removal](bugs/hang-820-changing-absences-starve-a-removal.md)
 - [hang-900: a sum that a checkpoint had omitted waited for the whole delay again](bugs/hang-900-omitted-sum-waits-again.md)
 - [history-4, history-5: a holder's crashes made an abort give up intact votes](bugs/history-4-holder-stops-count-as-failed-recoveries.md)
+- [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)
+- [leads-2: a tally was reported as lost while servers had a whole copy](bugs/leads-2-recovery-ignores-unrecorded-sum.md)
 - [leads-3: deleted blobs counted as redundant](bugs/leads-3-deleted-blobs-count-as-redundant.md)
 - [leads-5: an abort gave up a vote because its holders had returned](bugs/leads-5-returned-holders-count-as-polled.md)
 - [leads-6: labels and a tally were reported as lost, and became readable 16 s later](bugs/leads-6-lost-before-election.md)

@@ -55,6 +55,7 @@ TYPES_BY_ROLES = [
         " PreVoteRequest PreVoteReply LeaderNotice LeaderTransfer"
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply FragmentBatchReply TaskRequest IncrementRequest"
+        " BlobInventoryRequest BlobInventoryReply SumReport"
         " StoreBlob BlobReceipt BlobRequest BlobReply RunningPhones IdlePhones"
         " ConfirmationRequest ConfirmationReply VoteIdsReply TaskFilePart TaskFileOffer",
     ),

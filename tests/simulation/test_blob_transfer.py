@@ -286,7 +286,7 @@ def test_keeper_lists_its_shares_once_until_one_is_lost():
     store.write_share(1, other_hash, bytes([7]), b"share")
     assert store.list_blob_indices(1, other_hash) == {7} and disk.list_names.call_count == 1
 
-    store.delete_other_blobs(1, {other_hash})
+    store.delete_blobs(1, {BLOB_HASH})
     assert store.list_blob_indices(1, BLOB_HASH) == set()
 
     disk.read_row.side_effect = disk.delete_row  # as the storage does with a damaged row

@@ -84,7 +84,9 @@ class AttemptSequence:
         # Of this height, while the proposal is missing.
         self._chosen_hash = self._disk.read_row(Key(Table.CHOSEN, self._history.height))
         self._labelless: LabellessAttempt | None = None  # only while `attempt` is None
-        self.vote_eraser = VoteEraser(self._clock, self._disk, self._history)
+        self.vote_eraser = VoteEraser(
+            self._clock, self._disk, self._history, self._repair.sum_checks.may_erase_inputs
+        )
         self.id_eraser = VoteIdEraser(self._clock, self._disk, self._history)
         self.attempt: Attempt | None = None
         self.postponed: PostponedStep | None = None

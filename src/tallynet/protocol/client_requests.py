@@ -111,11 +111,12 @@ class ClientRequests:
         numbers = range(1, self._finality.last_final_round + 1)[-round_count:]
         return list_round_spans(self._history, numbers)
 
-    def find_last_decided_round(self, height: int) -> int:
-        """Return the last round whose `Final` is at `height` or below."""
+    def find_last_erased_round(self, height: int) -> int:
+        """The disk has no fragment up to `height`. A superseded sum can hold a round back."""
         if (height := min(height, self._history.height - 1)) < BOOTSTRAP_HEIGHT:
             return 0
-        return self._history.get_decision(height).compute_next_position().round_number - 1
+        open_round = self._history.get_decision(height).compute_next_position().round_number
+        return min(open_round, self._repair.sum_eraser.find_unerased_round() or open_round) - 1
 
     def find_unconfirmed_peers(self) -> PeerSet:
         """Return the peers whose confirmation of the decided round this one still lacks."""

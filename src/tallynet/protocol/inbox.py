@@ -6,6 +6,7 @@ from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.dispatcher import ANSWERED_STALE_TYPES, Dispatcher, Handler, Handlers
 from tallynet.protocol.messages.base import AttemptMessage, Message
+from tallynet.protocol.messages.blobs import BlobInventoryReply, BlobInventoryRequest, SumReport
 from tallynet.protocol.messages.history import (
     Decided,
     FreshnessReply,
@@ -72,6 +73,9 @@ class Inbox:
                 self._catch_up.handle_page, self._catch_up.list_claims
             ),
             LabelsRequest: services.repair.handle_labels_request,
+            BlobInventoryRequest: services.repair.sum_checks.handle_request,
+            BlobInventoryReply: services.repair.sum_checks.handle_reply,
+            SumReport: services.folds.restorer.handle_report,
             LabelsReply: services.labels.handle_reply,
             FreshnessReply: self._handle_freshness_reply,
             JoinRequest: self._handle_join_request,

@@ -242,7 +242,7 @@ class Driver(PeerDriver):
         """Return the last round up to which `state/` has no vote of another peer."""
         if self._archive_cleaner.has_archive:
             return 0
-        return self.requests.find_last_decided_round(self._storage.erased_height)
+        return self.requests.find_last_erased_round(self._storage.erased_height)
 
     def submit_phone_request(
         self,

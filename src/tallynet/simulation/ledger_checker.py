@@ -33,6 +33,7 @@ class ListedBatch(NamedTuple):
 class ListedRound:
     attempt: int = 1
     stored: Sum | None = None
+    sum_at_final: Sum | None = None  # to which the voiding of a later one returns
     summed: list[ListedBatch] = field(default_factory=list)
     unsummed: list[ListedBatch] = field(default_factory=list)
     released_cells: set[tuple[int, int]] = field(default_factory=set)  # (height, cell index)
@@ -61,6 +62,8 @@ class LedgerChecker:
     def _check_decision(self, decision: Decision) -> None:
         for stored in decision.stored:
             self._record_sum(stored)
+        for round_number in decision.voided_sums:
+            self._void_sum(round_number)
         listed, outcome = self.rounds[decision.round_number], decision.outcome
         cell_indices = range(len(self._chain.get_epoch(decision.height).layout.cells))
         if isinstance(outcome, Final):
@@ -86,6 +89,14 @@ class LedgerChecker:
         del listed.unsummed[:added_count]
         for listener in self.on_sum:
             listener(stored, merge_votes(listed.summed))
+
+    def _void_sum(self, round_number: int) -> None:
+        listed = self.rounds[round_number]
+        if listed.stored is None or listed.stored == listed.sum_at_final:
+            raise ViolationError("ledger_sum", f"round {round_number} has no sum after its Final")
+        listed.stored = listed.sum_at_final
+        count = 0 if listed.stored is None else listed.stored.batch_count
+        listed.summed, listed.unsummed = listed.summed[:count], listed.summed[count:]
 
     def _apply_abort(self, listed: ListedRound, decision: Decision, abort: Abort) -> None:
         listed.attempt += 1
@@ -165,3 +176,4 @@ class LedgerChecker:
             detail = f"no stored sum has the recovered votes of {decision}"
             raise ViolationError("ledger_recovery", detail)
         listed.released_cells.clear()
+        listed.sum_at_final = listed.stored

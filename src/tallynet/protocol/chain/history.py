@@ -111,6 +111,8 @@ class History:
         self.unsigned_leaving_peers = NO_PEERS
         self.recorded_sums: dict[int, Sum] = {}  # by retained or open round: its `Ledger.sum`
         self.lost_rounds: set[int] = set()  # retained ones; see `Decision.lost_rounds`
+        self.recovery_height = 0  # of the last recovery
+        self.renewal_height = 0  # of the last decision before which a server may have lost its disk
         self.recent_changes = RecentChanges()
         self._genesis = genesis
         self._disk = disk
@@ -225,6 +227,14 @@ class History:
             return None
         ledger = self.get_ledger(round_number)
         return None if ledger.batches else ledger.sum
+
+    def get_sum_height(self, round_number: int) -> int:
+        """Return the height that has recorded the round's entry of `recorded_sums`, or 0."""
+        return self._sum_heights.get(round_number, 0)
+
+    def can_void_sum(self, round_number: int) -> bool:
+        """Return whether the sum follows the `Final`, whose tasks can then compute it again."""
+        return self.get_sum_height(round_number) > self.get_last_height(round_number)
 
     def list_unstored_rounds(self) -> list[int]:
         """Return the retained final rounds whose tally is not a recorded sum."""
@@ -371,6 +381,7 @@ class History:
         for number in range(first_retained_round - 1, self.first_retained_round):
             self._sum_heights.pop(number, None)
         self._index_sums(decision)
+        self._index_renewal(decision)
         if decision.resets_codec:
             heights = self._reset_heights.setdefault(self.last_final_round + 1, [])
             heights.append(decision.height + 1)
@@ -387,6 +398,10 @@ class History:
 
     def _index_sums(self, decision: Decision) -> None:
         sums = self.recorded_sums
+        for number in filter(self.can_void_sum, decision.voided_sums):
+            del sums[number], self._sum_heights[number]
+            if (earlier := self.get_ledger(number).sum) is not None:
+                sums[number], self._sum_heights[number] = earlier, self.get_last_height(number)
         sums |= {item.round_number: item for item in decision.stored}
         if self._ledger.sum is None:  # an abort may have dropped it
             sums.pop(self._ledger.round_number, None)
@@ -395,6 +410,18 @@ class History:
         if lost := self.lost_rounds.union(decision.lost_rounds):
             lost.difference_update(item.round_number for item in decision.stored)
             self.lost_rounds = {number for number in lost if number >= self.first_retained_round}
+
+    def _index_renewal(self, decision: Decision) -> None:
+        if decision.is_recovery:
+            self.recovery_height = decision.height
+        if (
+            self.is_renewal(decision.height)
+            or isinstance(decision.outcome, Abort)
+            or decision.is_recovery
+            or decision.leaving
+            or any(removal.is_loss_confirmed for removal in decision.removals)
+        ):
+            self.renewal_height = decision.height
 
     def _update_unsigned_leaving_peers(self, decision: Decision) -> None:
         """An empty `decision.leaving` ends their removal only if it could have listed them.

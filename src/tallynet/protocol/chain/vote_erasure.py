@@ -1,7 +1,7 @@
 """Erases the votes that no ledger needs, and the vote ids of removed devices."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.vote_ids import read_vote_ids, write_vote_ids
@@ -24,10 +24,14 @@ class VoteEraser:
     The first of those also stores the decision that allows it. A restart examines all heights.
     """
 
-    def __init__(self, clock: Clock, disk: Disk, history: History) -> None:
+    def __init__(
+        self, clock: Clock, disk: Disk, history: History, may_erase_inputs: Callable[[int], bool]
+    ) -> None:
         self._clock = clock
         self._disk = disk
         self._history = history
+        self._may_erase_inputs = may_erase_inputs
+        self._held_rounds: set[int] = set()  # whose sum is being checked
         self._rounds: dict[int, int] = {}  # by height that may have rows to delete
         self._keys: list[Key] = []  # of the height that is being erased
         self._next_step_time = -math.inf
@@ -41,6 +45,9 @@ class VoteEraser:
         self._delete_next_rows()
 
     def check_timeouts(self) -> None:
+        for number in filter(self._may_erase_inputs, sorted(self._held_rounds)):
+            self._held_rounds.remove(number)
+            self._add_rounds([number])
         is_due = (self._rounds or self._keys) and self._clock.check_deadline(self._next_step_time)
         if is_due and self._delete_next_rows():
             self._disk.request_sync()
@@ -72,6 +79,9 @@ class VoteEraser:
         names = self._disk.list_names(Table.FRAGMENT, height)
         names |= self._disk.list_names(Table.FRAGMENT_INDEX, height)
         if not names or self._history.needs_votes(round_number, height):
+            return []
+        if round_number in self._held_rounds or not self._may_erase_inputs(round_number):
+            self._held_rounds.add(round_number)
             return []
         return [Key(Table.FRAGMENT, height, name) for name in sorted(names)]
 

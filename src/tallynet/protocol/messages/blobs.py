@@ -10,8 +10,11 @@ from msgspec import Meta, Struct
 
 from tallynet.consensus.messages import Natural
 from tallynet.protocol.messages.base import Message
+from tallynet.protocol.records.batch import Sum
 from tallynet.protocol.records.blob import MAX_SHARE_BYTES, WHOLE_INDEX, BlobHash, ShareIndices
 from tallynet.protocol.records.permission import TallyPermission
+
+HASH_PREFIX_BYTES = 8
 
 
 class ShareChunk(Struct, frozen=True, array_like=True):
@@ -52,3 +55,21 @@ class BlobReply(Message, tag=123):
     blob_hash: BlobHash
     requested_indices: ShareIndices
     chunk: ShareChunk | None  # None if the sender has no fragment
+
+
+class BlobInventoryRequest(Message, tag=124):
+    """From cluster version 8, like the next two. The sender keeps inputs of the round's sum."""
+
+    round_number: Natural
+
+
+class BlobInventoryReply(Message, tag=125):
+    round_number: Natural
+    indices: dict[bytes, bytes]  # by the prefix of a blob's hash: the sender's fragments
+
+
+class SumReport(Message, tag=126):
+    """To the proposer. `stored` is recorded and lost, or else is on the sender's disk."""
+
+    stored: Sum
+    is_lost: bool

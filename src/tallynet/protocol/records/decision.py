@@ -115,6 +115,8 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     demoted: PeerSet = NO_PEERS
     # Like `proposed_unix_ms`: when the previous round became final, if it needed confirmations.
     opened_unix_ms: Natural = 0
+    # From cluster version 8: final rounds whose last sum is lost, while some server has its votes.
+    voided_sums: tuple[Natural, ...] = ()
 
     @property
     def expired_phones(self) -> PeerSet:

@@ -44,6 +44,9 @@ class Manifest(Struct, frozen=True, array_like=True):
         manifest_hash = hash_blob(encode_value(self))
         return Sum(self.round_number, self.attempt, self.batch_count, manifest_hash)
 
+    def list_blob_hashes(self) -> list[bytes]:
+        return [item for part in self.parts for item in part.blob_hashes]
+
     def select_parts(self, start: int, stop: int) -> tuple[TallyPart, ...]:
         """Return those that have one of the rows `start` to `stop` - 1."""
         first = bisect.bisect(self.parts, start, key=lambda part: part.stop)

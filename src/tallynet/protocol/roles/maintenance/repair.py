@@ -23,6 +23,10 @@ from tallynet.protocol.roles.maintenance.repair_task_files import TaskFileShare
 from tallynet.protocol.roles.maintenance.repair_vote_ids import VoteIdRepair
 from tallynet.protocol.roles.maintenance.repair_votes import VoteShare
 from tallynet.protocol.roles.maintenance.silent_servers import SilentServers
+from tallynet.protocol.roles.maintenance.sum_checks import SumChecks
+from tallynet.protocol.roles.maintenance.sum_reporter import SumReporter
+from tallynet.protocol.roles.maintenance.superseded_sums import SumEraser
+from tallynet.protocol.roles.maintenance.unrecorded_sums import UnrecordedSums
 from tallynet.protocol.roles.maintenance.unsummed_votes import UnsummedVotes
 from tallynet.protocol.services.blobs.service import BlobService
 from tallynet.protocol.services.tallying.height_states import HeightStates
@@ -51,6 +55,12 @@ class Repair:
             environment, disk, history, labels, self._find_lost_tallies
         )
         self._sum_repair = SumRepair(environment, disk, history, blobs)
+        reporter = SumReporter(environment, detector, history)
+        self.sum_checks = SumChecks(environment, detector, history, freshness, blobs, reporter)
+        self.sum_eraser = SumEraser(
+            environment.clock, disk, history, blobs, self.sum_checks.may_erase_inputs
+        )
+        self._unrecorded_sums = UnrecordedSums(environment.clock, history, blobs.store, reporter)
         self._votes = UnsummedVotes(environment, history, freshness)
         self.silent_servers = SilentServers(
             environment, detector, history, self._votes, find_unreachable_peers
@@ -104,13 +114,15 @@ class Repair:
 
     def find_missing_round(self) -> int | None:
         """Return the first round of which this peer may lack its share, or that awaits a fold."""
-        rounds = (share.find_reported_round() for share in self._shares.values())
+        rounds = [share.find_reported_round() for share in self._shares.values()]
+        rounds += self.sum_checks.find_refoldable_rounds() & self._find_lost_sums()
         return min(filter(None, rounds), default=None)
 
     def handle_decisions(self) -> None:
         previous, epoch = self._epoch, self._history.epoch
         self._epoch = epoch
         self.silent_servers.handle_decisions()
+        self.sum_checks.handle_decisions()
         for share in self._shares.values():
             share.handle_decisions()
         # A leaving peer is a holder if no other server is reachable. A skipped height may have had
@@ -137,9 +149,14 @@ class Repair:
             return
         for share in self._shares.values():
             share.check_timeouts()
+        self.sum_eraser.check_timeouts()
+        self._unrecorded_sums.check_timeouts()
         self.silent_servers.check_timeouts(is_voting)
 
     def _find_lost_tallies(self) -> set[int]:
         """Return the rounds whose sum or votes every server has answered to lack."""
-        rounds = self._history.lost_rounds | self._blobs.list_lost_rounds()
-        return rounds.union(self._sum_repair.list_lost_rounds())
+        lost_sums = self._find_lost_sums() - self.sum_checks.find_refoldable_rounds()
+        return self._history.lost_rounds | lost_sums
+
+    def _find_lost_sums(self) -> set[int]:
+        return self._blobs.list_lost_rounds().union(self._sum_repair.list_lost_rounds())

@@ -150,8 +150,6 @@ class SumRepair(Backfill):
             return {ShareKey(number, stored.manifest_hash): None}
         parts = decode_value(encoded, Manifest).parts
         writers = {item: part.writer for part in parts for item in part.blob_hashes}
-        if self._history.find_final_sum(number) is not None:  # no fold of it is still running
-            store.delete_other_blobs(number, {stored.manifest_hash, *writers})
         present = store.list_indices(number)
         return {
             ShareKey(number, item, indices): writer

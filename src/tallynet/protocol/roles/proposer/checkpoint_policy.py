@@ -168,7 +168,8 @@ class CheckpointPolicy:
 
     def _is_recording_due(self) -> bool:
         """Return whether a decision should record the sum of a final round, or its loss."""
-        if self._folds.is_recording_due or self._supervisor.losses.list_lost_heights():
+        lost_heights = self._supervisor.losses.list_lost_heights()
+        if self._folds.is_recording_due or self._folds.select_lost_rounds(lost_heights):
             return True
         rounds = {stored.round_number for stored in self._folds.list_sums(NO_PEERS)}
         return (

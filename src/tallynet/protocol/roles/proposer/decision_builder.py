@@ -194,7 +194,8 @@ class DecisionBuilder:
             needs_confirmations=result is not None and epoch.registry.has_intermittent_peers,
             demoted=demoted & reachable,
             resets_codec=isinstance(outcome, Abort) and outcome.cause is AbortCause.LOST_LABELS,
-            lost_rounds=self._list_lost_rounds(),
+            lost_rounds=self._folds.select_lost_rounds(self._supervisor.losses.list_lost_heights()),
+            voided_sums=self._folds.restorer.voided_rounds,
         )
         if result is not None:
             verdicts = judge_orders(
@@ -236,11 +237,6 @@ class DecisionBuilder:
         """
         is_closed = self._supervisor.phase is Phase.TALLYING
         return NO_PEERS if is_closed or has_server_majority(self._history, reachable) else reachable
-
-    def _list_lost_rounds(self) -> tuple[int, ...]:
-        history, heights = self._history, self._supervisor.losses.list_lost_heights()
-        rounds = history.list_unstored_rounds() if heights else []
-        return tuple(n for n in rounds if heights.intersection(history.list_heights(n)))
 
     def _select_outcome(self, fleet: FleetState, ledger: Ledger) -> Abort | Checkpoint | None:
         if self._aborts.is_confirmed:

@@ -19,6 +19,7 @@ class BlobStore:
         self._disk = disk
         self.damage_count = 0  # of the rows that this process has found to be damaged
         self._suspect_round_count: int | None = 0  # to verify without a pause; None means all
+        self._written_rounds: set[int] = set()
         self._verified_round = 0
         self._unverified_keys: list[Key] = []  # of that round
         # By round, the least recently used first, then by blob hash.
@@ -84,13 +85,19 @@ class BlobStore:
     def write_share(self, round_number: int, blob_hash: bytes, indices: bytes, data: bytes) -> None:
         self._disk.write_row(Key(Table.BLOB, round_number, blob_hash + indices), data)
         self._disk.request_sync()
+        self._written_rounds.add(round_number)
         if (cached := self._cached_indices.get(round_number)) is not None:
             cached[blob_hash] = cached.get(blob_hash, b"") + indices
 
-    def delete_other_blobs(self, round_number: int, kept_hashes: Collection[bytes]) -> None:
+    def take_written_rounds(self) -> set[int]:
+        """Return the rounds that have got a share since the last call."""
+        rounds, self._written_rounds = self._written_rounds, set()
+        return rounds
+
+    def delete_blobs(self, round_number: int, blob_hashes: Collection[bytes]) -> None:
         self._cached_indices.pop(round_number, None)
         for name in sorted(self._disk.list_names(Table.BLOB, round_number)):
-            if name[:BLOB_HASH_BYTES] not in kept_hashes:
+            if name[:BLOB_HASH_BYTES] in blob_hashes:
                 self._disk.delete_row(Key(Table.BLOB, round_number, name))
 
     def _read_row(self, key: Key) -> bytes | None:

@@ -19,6 +19,7 @@ from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.stored_sums import BlobStore
+from tallynet.protocol.services.tallying.sum_restorer import SumRestorer
 
 # Of older final rounds. Each may need a recount, with the memory of a whole tally on one server.
 MAX_RECOUNT_COUNT = 2
@@ -40,6 +41,7 @@ class FoldDriver:
         self._height_states = height_states
         self._blobs = blobs
         self._list_lost_rounds = list_lost_rounds
+        self.restorer = SumRestorer(environment, history, blobs)
         self._deadlines: dict[int, float] = {}  # by older final round that is being folded
         self._timeout_counts: Counter[int] = Counter()  # by final round
         self._is_started = False  # with the final rounds, at this height
@@ -55,16 +57,28 @@ class FoldDriver:
     def handle_new_height(self) -> None:
         self._height_time, self._start_time, self._is_started = self._clock.now, None, False
         self._sums, self._recording_time = {}, math.inf
+        self.restorer.handle_new_height()
 
     @property
     def has_work(self) -> bool:
         """Whether this peer should check if it is the proposer. Later candidates wait longer."""
-        return self._clock.check_deadline(self._find_start_time()) and self._check_start()
+        is_due = self._clock.check_deadline(self._find_start_time()) and self._check_start()
+        return is_due or self.restorer.has_work
 
     @property
     def is_recording_due(self) -> bool:
         """Whether the sum of a final round has waited long enough for a decision."""
-        return self._clock.check_deadline(self._recording_time)
+        return self._clock.check_deadline(self._recording_time) or bool(self.restorer.voided_rounds)
+
+    def select_lost_rounds(self, lost_heights: set[int]) -> tuple[int, ...]:
+        """Return the final rounds of `lost_heights` that no unrecorded sum can replace."""
+        history = self._history
+        return tuple(
+            number
+            for number in (history.list_unstored_rounds() if lost_heights else ())
+            if lost_heights.intersection(history.list_heights(number))
+            and not self.restorer.demand_restoration(number)
+        )
 
     def list_sums(self, restarted: PeerSet) -> tuple[Sum, ...]:
         """Return the stored sums that this height's decision may record.
@@ -99,6 +113,8 @@ class FoldDriver:
                 self._open_height = None
             elif history.epoch.round_number not in self._sums:
                 self._run_fold(self._open_height, is_substitute_allowed=True)
+        if (stored := self.restorer.restore_next_sum(set(self._sums))) is not None:
+            self._sums[stored.round_number], self._recording_time = stored, self._clock.now
         if self._find_start_time() == math.inf:
             return
         for number in self._select_rounds() if self._check_start() else ():
@@ -154,6 +170,8 @@ class FoldDriver:
         rounds = [number for number in self._unstored_rounds if number not in self._sums]
         recent = list(filter(self._is_recent, rounds[-2 * MAX_BACKLOG_COUNT :]))
         lost = self._list_lost_rounds()  # a voter or a backup may yet return with what they lack
+        for number in lost:
+            self.restorer.demand_restoration(number)
         rounds.sort(key=lambda number: number in lost)
         older = [number for number in rounds[1:] if number not in recent]
         counts.update(number for number, time in self._deadlines.items() if now >= time)
