@@ -355,7 +355,13 @@ class Client:
                 content[offset : offset + MAX_TASK_PART_BYTES],
             )
             answer = self._send_request("PUT", path, query, part)[1]
-            offset = self._parse_response(answer, msgspec.json.Decoder(TaskUpload).decode).offset
+            upload = self._parse_response(answer, msgspec.json.Decoder(TaskUpload).decode)
+            if upload.offset <= offset:
+                raise ClientError(
+                    f"{self.api_url} has discarded the upload: its offset is {upload.offset} after "
+                    f"the part at {offset}. Repeat the upload"
+                )
+            offset = upload.offset
 
     def get_members(self) -> MemberList:
         """Return the registered peers, each with the last round that counts its vote."""

@@ -4,6 +4,9 @@ import pytest
 
 from tallynet.client import Client
 from tallynet.embedding import EmbeddedPeer
+from tallynet.learning import TrainingLoop
+from tallynet.learning.keyboard.learner import Keyboard
+from tallynet.phone.label_archive import LabelArchive
 from tests.changes.keyboard_fleet import run_keyboard_fleet
 from tests.cluster.support import run_command, wait_until
 
@@ -89,3 +92,50 @@ def test_new_java_keyboard_gets_the_first_task_after_a_cancellation(keyboard_fle
 
     phone.check_model()
     fleet.visitor.check_model()
+
+
+class FixedKeyboard(Keyboard):
+    def decode_task(self, content):
+        raise ValueError("it is fixed")
+
+
+def test_learner_with_a_fixed_task_votes_again_after_a_revert(keyboard_fleet, tmp_path):
+    fleet, task = keyboard_fleet, keyboard_fleet.tasks["A"]
+    fleet.switch_task("B")
+    fleet.switch_task("A")
+    fleet.run_round()
+    keyboard = FixedKeyboard(task, fleet.trainer.text_path)
+    loop = TrainingLoop(keyboard, task, fleet.client, tmp_path / "fixed.npz")
+
+    loop.run_until(fleet.open_round - 1)
+
+    rounds = {number for number in fleet.results if fleet.get_task(number) is task}
+    assert set(keyboard.get_state()["rounds"]) <= rounds
+    assert loop.completed_round == max(rounds)
+
+
+def test_checkpoint_in_the_first_round_of_a_task_is_compared_with_the_chain(keyboard_fleet):
+    fleet, phone = keyboard_fleet, keyboard_fleet.visitor
+    fleet.switch_task("B")
+    fleet.run_round(phone)
+    archive = LabelArchive(phone.directory)
+    labels = archive.read_labels(archive.find_last_round())
+    archive.accept_labels(labels._replace(decision_hash="00" * 32))  # as after a recovery
+
+    output = run_command("learn", "visit", phone.directory, *phone.list_options(), exit_code=1)
+
+    assert "has another decision" in output
+
+
+def test_java_keyboard_learns_a_round_without_count_exponents(tmp_path, java_command):
+    """Release 0.3.0 has applied an order for a minimum of 1, and a later one has raised it."""
+    settings = {"minimum_label_votes": 1, "task_minimum_label_votes": 1}
+    with run_keyboard_fleet(tmp_path, **settings) as fleet:
+        fleet.run_order("settings", "set", "--minimum-label-votes=3")
+        fleet.run_round()
+        fleet.run_order("gateway", "publish")
+        (phone := fleet.create_java_device(java_command)).enroll()
+
+        fleet.run_round(phone)
+
+        phone.check_model()

@@ -7,11 +7,20 @@ from random import Random
 import numpy as np
 import pytest
 
-from tallynet.client import ApiError, InvalidVoteError, RoundNotOpenError, WrongTaskError
+from tallynet.client import (
+    ApiError,
+    Client,
+    ClientError,
+    InvalidVoteError,
+    RoundNotOpenError,
+    WrongTaskError,
+)
 from tallynet.cluster.key_orders import append_order
 from tallynet.cluster.signer import open_signer
+from tallynet.learning.keyboard.tokens import Tokenizer
 from tallynet.protocol.records.settings_history import build_settings_order
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, create_clients, run_command
+from tests.learning.keyboard.support import create_task, generate_text
 
 CONTENT = Random(0).randbytes(2**20 + 70_000)
 FILE_DIGEST = hashlib.sha256(CONTENT).hexdigest()
@@ -113,3 +122,26 @@ def test_invalid_task_is_refused_with_its_cause(create_running_cluster, tmp_path
     with pytest.raises(ApiError, match="keeps no task"):
         client.read_task_file(FILE_DIGEST)
     assert not client.get_settings().orders
+
+
+def test_task_with_its_own_tokenizer_is_published_with_its_settings(
+    create_running_cluster, tmp_path
+):
+    cluster = create_running_cluster(3, minimum_label_votes=3)
+    task = create_task(tmp_path, generate_text(0, 300), tokenizer=Tokenizer("own", str.split))
+    task.write_file(tmp_path / "own.task")
+
+    publish_task(cluster, tmp_path / "own.task")
+
+    announced = create_clients(cluster)[1].get_settings().announced_task
+    assert (announced.task, announced.has_accuracy_probes) == (task.create_settings().task, True)
+    assert announced.task_minimum_label_votes == 3
+
+
+def test_upload_fails_if_the_server_discards_it(monkeypatch):
+    client, offsets = Client("http://127.0.0.1:1", "token"), iter([2**20, 0])
+    answers = (f'{{"offset": {offset}}}'.encode() for offset in offsets)
+    monkeypatch.setattr(client, "_send_request", lambda *_: (200, next(answers)))
+
+    with pytest.raises(ClientError, match="has discarded the upload"):
+        client.upload_task_file(CONTENT)

@@ -1,0 +1,125 @@
+"""The file of an announced task never costs a phone its visits."""
+
+import hashlib
+import shutil
+import subprocess
+
+import pytest
+from msgspec.structs import replace
+
+from tallynet.phone import Application, Outcome, Phone
+from tallynet.voter_protocol.bodies import Body, Transfer, encode_body
+from tallynet.voter_protocol.statements import Task, TaskFile
+from tests.clients import mock_network
+from tests.clients.mock_network import TASK, RawAnswer, build_error, generate_vector
+from tests.clients.phones import JavaPhone, PythonPhone
+from tests.learning.keyboard.support import create_task, write_file
+
+CONTENT = bytes(1_000)
+FILE = TaskFile(Task(5, 5, "next"), hashlib.sha256(CONTENT).digest(), len(CONTENT))
+
+
+class VotingApplication(Application):
+    accepts_task_files = True
+
+    def compute_vote(self, round_number):
+        return generate_vector(0)
+
+
+@pytest.fixture
+def python_phone(tmp_path, network):
+    network.enroll_phone(phone := PythonPhone(tmp_path / "phone", TASK))
+    return Phone(phone.directory, TASK)
+
+
+def finish_round(network, round_number, announced_file):
+    network.decide_round(round_number, is_final=True)
+    result = network.results[round_number]
+    next_task = TaskFile(result.task, bytes(32), 0)
+    network.results[round_number] = replace(
+        result, next_task=next_task, announced_task=announced_file
+    )
+
+
+def serve_part(network, size):
+    """The request after it fails."""
+    body = Body(transfer=Transfer(0, FILE.file_size, FILE.file_digest, 0), payload=CONTENT[:size])
+    network.intercept_answers("task", lambda *_: RawAnswer(200, encode_body(body)))
+    network.intercept_answers("task", lambda *_: build_error(503, "unavailable"))
+
+
+def set_free_space(monkeypatch, size):
+    usage = shutil.disk_usage("/")._replace(free=size)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+
+
+def list_downloads(directory):
+    return [*directory.glob("state/task-*"), *directory.glob("download-*")]
+
+
+def test_file_that_exceeds_the_free_space_is_not_requested(network, python_phone, monkeypatch):
+    finish_round(network, 1, FILE)
+    serve_part(network, 400)
+    set_free_space(monkeypatch, 2 * FILE.file_size - 1)
+
+    assert python_phone.run_visit(VotingApplication()).outcome is Outcome.VOTED
+
+    assert not network.list_requests("task")
+
+
+def test_download_that_has_filled_the_disk_is_deleted_first(network, python_phone, monkeypatch):
+    finish_round(network, 1, FILE)
+    serve_part(network, 400)
+    python_phone.run_visit(VotingApplication())
+    assert list_downloads(python_phone.directory)
+    set_free_space(monkeypatch, 0)
+
+    assert python_phone.run_visit(VotingApplication(), timeout=0).outcome is Outcome.TIMED_OUT
+
+    assert not list_downloads(python_phone.directory)
+
+
+def test_file_that_the_application_cannot_store_is_deleted(network, python_phone):
+    class FullApplication(VotingApplication):
+        def accept_task_file(self, task, content):
+            raise OSError("No space left on device")
+
+    finish_round(network, 1, FILE)
+    serve_part(network, FILE.file_size)
+
+    assert python_phone.run_visit(FullApplication()).outcome is Outcome.VOTED
+
+    assert not list_downloads(python_phone.directory)
+
+
+@pytest.mark.parametrize("implementation", ["python", "java"])
+def test_download_of_a_cancelled_task_is_deleted(
+    implementation, tmp_path, network, monkeypatch, request
+):
+    directory = tmp_path / "phone"
+    if implementation == "python":
+        phone = request.getfixturevalue("python_phone")
+
+        def run_visit():
+            phone.run_visit(VotingApplication())
+
+    else:
+        keyboard_task = create_task(tmp_path)
+        monkeypatch.setattr(mock_network, "TASK", task := keyboard_task.create_settings().task)
+        command, run_phone = map(request.getfixturevalue, ["java_command", "run_java_phone"])
+        network.enroll_phone(JavaPhone(directory, task, command, run_phone))
+        keyboard_task.write_file(directory / "shared.task")
+        write_file(directory, "messages.txt", "good\n")
+
+        def run_visit():
+            subprocess.run([*command, "KeyboardPhone", directory], check=True)
+
+    finish_round(network, 1, FILE)
+    serve_part(network, 400)
+    run_visit()
+    assert list_downloads(directory)
+    finish_round(network, 2, None)
+
+    run_visit()
+
+    assert not list_downloads(directory)
