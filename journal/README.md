@@ -428,6 +428,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [min-162: confirmations stayed on a cell leader that reached no quorum](bugs/min-162-confirmations-on-a-cut-off-leader.md)
 - [min-163: a phone that a round's decision registered was ready before it had confirmed that round](bugs/min-163-new-phone-is-ready-before-it-confirms.md)
 - [operator-2: replacing the servers lost the file of the open task](bugs/operator-2-removal-loses-task-file.md)
+- [operator-3: a round never became final after its servers were restored](bugs/operator-3-restore-loses-confirmations.md)
 - [operator-17: a peer could not start while a backup was reading its database](bugs/operator-17-start-during-backup.md)
 - [ops-1: revoking a duplicate removed the registered device](bugs/ops-1-revoking-duplicate-removes-other.md)
 - [ops-2: `keys rotate` replaced a link to the operator key](bugs/ops-2-rotation-replaces-link.md)

@@ -75,7 +75,7 @@ class MockNetwork:
         )
         self.lists = [Signed.sign_statement(self.server_list, 0, OPERATOR_KEY)]
         self.results, self.labels, self.votes, self.vote_ids = {}, {}, {}, {}
-        self.last_final_round, self.attempt = 0, 1
+        self.last_final_round, self.attempt, self.renewal_height = 0, 1, None
         self.requests, self.is_closed = [], threading.Event()
         self._interceptors, self._uploads, self._phone_key = [], {}, None
 
@@ -169,7 +169,10 @@ class MockNetwork:
 
     def _answer_state(self, request):
         query, after = request.query, int(request.query["after"])
-        body = Body(status=Status(self.last_final_round, len(self.results), self.attempt, TASK))
+        status = Status(
+            self.last_final_round, len(self.results), self.attempt, TASK, self.renewal_height
+        )
+        body = Body(status=status)
         served = max(after + 1, self.last_final_round - int(query.get("backlog", 10**6)) + 1)
         if after in self.results:
             body = replace(body, held_hash=self.results[after].decision_hash)

@@ -200,6 +200,15 @@ def test_phone_never_confirms_a_second_result_until_a_list_replaces_the_round(
     assert np.array_equal(phone.read_labels(1), network.labels[1].vector)
 
 
+def test_phone_confirms_again_after_a_renewal_of_servers(network, phone):
+    """operator-3."""
+    network.decide_round(1, is_final=False)
+    for renewal_height, expected_count in ((None, 1), (None, 1), (4, 2), (6, 3)):
+        network.renewal_height = renewal_height
+        assert phone.run_visit()[-1] == "CONFIRMED"
+        assert len(list_confirmations(network)) == expected_count
+
+
 def test_result_is_stored_before_its_confirmation_is_sent(network, phone):
     network.decide_round(1, is_final=False)
     end_visit_at(network, "confirmation")

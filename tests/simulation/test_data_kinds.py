@@ -243,3 +243,27 @@ def test_loss_of_many_blobs_is_missing_until_all_are_fetched(is_listed, monkeypa
 
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     assert all(map(storage.read_row, keys))
+
+
+@pytest.mark.parametrize("server_count", [1, 2])
+def test_phones_repeat_the_confirmations_that_all_servers_have_lost(server_count):
+    """operator-3. The outbound-only peers keep the quorum, so no recovery tells the phones."""
+    simulation, servers, phones = start_fleet(
+        server_count, 11, 5 - server_count, straggler_timeout_seconds=2.0
+    )
+    simulation.stop_peers(phones[8:])
+    admit_votes(simulation, phones[:8])
+    simulation.stop_peers(phones[4:8])
+    admit_votes(simulation, range(5))
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    simulation.scheduler.advance_time(30)
+    assert all(simulation.nodes[p].process.peer.phone.state.is_confirmed for p in phones[:4])
+    assert get_status(simulation, 0).cause == "waiting_for_confirmations"
+
+    for server in servers:
+        simulation.wipe_peer(server)
+    simulation.start_peers([*servers, *phones[4:8]])
+
+    simulation.wait_until(
+        lambda: get_status(simulation, 0).last_final_round == 1, 300, "the confirmations"
+    )

@@ -309,7 +309,10 @@ class RunningPhone:
         is_open = status.last_decided_round == self.last_decided_round
         is_aborted = is_open and status.attempt > self.attempt
         is_new_chain = self._chain.status is None and not self._is_visiting
-        if self._is_behind() or is_aborted or is_new_chain or self.state.open_settings is None:
+        is_outdated = self.state.open_settings is None or self.state.may_have_lost_confirmation(
+            status
+        )
+        if self._is_behind() or is_aborted or is_new_chain or is_outdated:
             self._request_visit()
         self._platform.notify_progress()
 

@@ -13,6 +13,7 @@ from tallynet.runtime.files import create_private_directory, replace_file, sync_
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import Vector, compute_vector_digest
+from tallynet.voter_protocol.bodies import Status
 from tallynet.voter_protocol.certificates import Signed, is_contradiction
 from tallynet.voter_protocol.codec import PayloadCodec
 from tallynet.voter_protocol.statements import (
@@ -111,10 +112,11 @@ class PhoneState(Struct, kw_only=True):
     last_final_round: int = 0
     final_result: HeldResult | None = None  # of that round, unless a recovery replaced later ones
     has_undelivered_labels: bool = False
-    # The next five belong to the round after `last_final_round`.
+    # The next six belong to the round after `last_final_round`.
     open_settings: PhoneSettings | None = None  # unsigned; only a running phone requests them
     decided_result: HeldResult | None = None
     is_confirmed: bool = False
+    renewal_height: int = 0  # of the status that preceded the confirmation
     vote: StoredVote | None = None
     download: Download | None = None
     unchecked: UncheckedReceipt | None = None  # until a `Participation` has arrived
@@ -151,6 +153,10 @@ class PhoneState(Struct, kw_only=True):
         if saved and is_open and not (self.vote or self.decided_result):
             held = self.final_result if saved.reference_round else None
             self.vote = saved.decode_vote(task, held.decode_labels().vector if held else None)
+
+    def may_have_lost_confirmation(self, status: Status) -> bool:
+        is_awaited = self.decided_result and status.last_decided_round == self.last_final_round + 1
+        return bool(is_awaited) and (status.renewal_height or 0) > self.renewal_height
 
     def get_vote_record(self, round_number: int) -> VoteRecord:
         records = self.vote_records
@@ -222,7 +228,7 @@ class PhoneState(Struct, kw_only=True):
 
     def _discard_open_round(self) -> None:
         self.decided_result = self.vote = self.download = None
-        self.is_confirmed = False
+        self.is_confirmed, self.renewal_height = False, 0
 
 
 class _Versioned(Struct):

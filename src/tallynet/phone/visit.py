@@ -81,7 +81,8 @@ class Visit:
             if state.decided_result is None:
                 await self._check_final_receipt(url)
                 outcome = await self._submit_vote(url, status)
-            elif not state.is_confirmed:
+            elif not state.is_confirmed or state.may_have_lost_confirmation(status):
+                state.is_confirmed, state.renewal_height = False, status.renewal_height or 0
                 await self._confirmer.confirm_result(url, state.decided_result.certificate)
         except ServerError as error:
             if error.code != "not_registered":

@@ -18,6 +18,7 @@ from tallynet.voter_protocol.fields import (
     Nested,
     Reader,
     Record,
+    Trailing,
 )
 from tallynet.voter_protocol.statements import Task
 
@@ -46,12 +47,14 @@ _Value = TypeVar("_Value")
 class Status(Record, frozen=True):
     """One server's unsigned view of the network."""
 
-    FIELDS = (INDEX, INDEX, POSITIVE, Nested(Task))
+    FIELDS = (INDEX, INDEX, POSITIVE, Nested(Task), Trailing(POSITIVE, minimum_size=4))
 
     last_final_round: int
     last_decided_round: int
     attempt: int  # of round `last_decided_round` + 1
     task: Task  # of that round
+    # Servers may have lost confirmations of round `last_decided_round` before this height.
+    renewal_height: int | None = None
 
 
 class Transfer(Record, frozen=True):

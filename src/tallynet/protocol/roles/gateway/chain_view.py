@@ -61,9 +61,15 @@ class ChainView:
         return self._history.keyring.server_lists[-1].content
 
     def get_status(self) -> Status:
-        epoch, last_final_round = self._history.epoch, self._finality.last_final_round
-        task = epoch.settings.task
-        return Status(last_final_round, self._history.last_final_round, epoch.attempt, task)
+        history, decision = self._history, self._finality.unconfirmed_decision
+        is_renewed = decision is not None and decision.height < history.renewal_height
+        return Status(
+            self._finality.last_final_round,
+            history.last_final_round,
+            history.epoch.attempt,
+            history.epoch.settings.task,
+            history.renewal_height if is_renewed else None,
+        )
 
     def get_task(self, round_number: int) -> Task:
         """The round may be the open one."""

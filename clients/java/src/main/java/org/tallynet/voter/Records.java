@@ -47,6 +47,7 @@ final class Records {
         final int lastDecidedRound;
         final int attempt;
         final Task task;
+        final int renewalHeight; // 0 unless servers may have lost confirmations
 
         Status(byte[] bytes) throws FormatException {
             RecordReader reader = new RecordReader(bytes);
@@ -54,6 +55,8 @@ final class Records {
             lastDecidedRound = reader.readIndex("last_decided_round");
             attempt = reader.readPositive("attempt");
             task = Task.decode(reader.readBlob());
+            boolean isRenewed = reader.countRemaining() >= Integer.BYTES;
+            renewalHeight = isRenewed ? reader.readPositive("renewal_height") : 0;
         }
     }
 

@@ -85,7 +85,7 @@ final class Visit {
                 if (isEnrolling && state.votePayload == null) return Outcome.ENROLLING;
                 checkFinalReceipt(server);
                 outcome = submitVote(server, status);
-            } else if (!state.isConfirmed) {
+            } else if (!state.isConfirmed || status.renewalHeight > 0) {
                 confirmer.confirmResult(server, state.decidedResult.certificate);
             }
             prepareAnnouncedTask(server);
