@@ -128,6 +128,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Scale: simulating 40,000 peers, and what grows with N](decisions/scale.md)
 - [The tail of a live round: second failures and slow replacements](decisions/second-failures.md)
 - [A second reader of the last changes of 0.3.0](decisions/second-reader-of-0.3.0.md)
+- [Phones sign their reads](decisions/signed-reads.md)
 - [The simulator](decisions/simulation.md)
 - [The simulator refused a correct `vote_unknown`](decisions/simulator-misses-local-admission.md)
 - [Faults and CPU time in the sizing simulation](decisions/sizing-model.md)
@@ -152,6 +153,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Transport and process](decisions/transport.md)
 - [Servers keep the connections of phones that vanish silently](decisions/vanished-phones.md)
 - [The cost of a visit](decisions/visits.md)
+- [A denial of a phone's vector is a promise for the round](decisions/vote-denials.md)
 - [Measuring a fleet of sleeping phones](decisions/voter-fleet.md)
 - [How long to wait for a silent outbound-only voter](decisions/voter-leases.md)
 - [Votes are folded, not repaired](decisions/votes-are-folded.md)
@@ -208,6 +210,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [core-3: a superseded sum of one vote outlived the erasure](bugs/core-3-superseded-sum-keeps-vote.md)
 - [core-4: a slow backup postponed the erasure until the next commit](bugs/core-4-backup-postpones-erasure.md)
 - [design-5: an exception in a phone's read or job ended the gateway](bugs/design-5-read-of-a-phone-ends-its-gateway.md)
+- [design-6: each inquiry reloaded every unsummed height on every server](bugs/design-6-inquiry-reloads-every-height.md)
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
@@ -243,13 +246,16 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [disk-303: votes outlived their retention in `damaged-N/`](bugs/disk-303-votes-stay-in-damaged-files.md)
 - [disk-304: a backup could lack the sum that its database names](bugs/disk-304-backup-misses-a-replaced-sum.md)
 - [gateway-1: disk replacements dropped the vote ids of expired phones](bugs/gateway-1-ids-of-expired-phones.md)
+- [gateway-3: an inquiry denied a vector that was counted](bugs/gateway-3-inquiry-denies-a-counted-vector.md)
 - [gateway-5: a gateway with a full disk served a stale state](bugs/gateway-5-full-disk-serves-stale-state.md)
+- [gateway-6: a vote for a denied vector got 503 until the next decision](bugs/gateway-6-vote-after-an-inquiry-hangs.md)
 - [gateway-8: valid votes got 413 around a task switch](bugs/gateway-8-valid-vote-is-too-large.md)
 - [gateway-9: a phone's permission opened a tally to another reader](bugs/gateway-9-permission-of-a-phone-opens-a-tally.md)
 - [gateway-10: refused requests switched the task](bugs/gateway-10-refused-request-reports-readiness.md)
 - [gateway-11: headers of 48,000 bytes were accepted](bugs/gateway-11-oversized-headers-are-accepted.md)
 - [guards-1: one address without a key stopped a round](bugs/guards-1-stalled-bodies-block-votes.md)
 - [guards-2: one phone blocked all enrollment at a server](bugs/guards-2-unknown-enrollment-key-blocks-enrollment.md)
+- [guards-3: one address kept a lagging phone from catching up](bugs/guards-3-old-round-reads-starve-a-phone.md)
 - [guards-4: unread labels took 1.7 GB of a gateway](bugs/guards-4-unread-labels-fill-memory.md)
 - [guards-6: the keys of removed servers stopped all signing](bugs/guards-6-keys-of-removed-servers-stop-signing.md)
 - [hang-1: a round with its quorum stays open after the always-on peers restart](bugs/hang-1-restart-leaves-round-open.md)
@@ -332,7 +338,9 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-801: partial links of many servers cause one renewal after another](bugs/hang-801-renewals-under-partial-links.md)
 - [hang-820: changing absences starve a server's removal](bugs/hang-820-changing-absences-starve-a-removal.md)
 - [hang-900: a sum that a checkpoint had omitted waited for the whole delay again](bugs/hang-900-omitted-sum-waits-again.md)
+- [history-2: a vector that got 409 was counted after a delayed request](bugs/history-2-refused-vector-counts-after-a-delayed-request.md)
 - [history-4, history-5: a holder's crashes made an abort give up intact votes](bugs/history-4-holder-stops-count-as-failed-recoveries.md)
+- [history-9: `already_voted` became `round_closed`](bugs/history-9-already-voted-becomes-round-closed.md)
 - [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)
 - [leads-2: a tally was reported as lost while servers had a whole copy](bugs/leads-2-recovery-ignores-unrecorded-sum.md)
 - [leads-3: deleted blobs counted as redundant](bugs/leads-3-deleted-blobs-count-as-redundant.md)
@@ -542,6 +550,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [scale-20: returned servers stayed out of a long round](bugs/scale-20-returned-servers-stay-out.md)
 - [security-900: cached TLS 1.2 secrets outlived the erasure of votes](bugs/security-900-tls-sessions-outlive-votes.md)
 - [security-901: one address could take all handshakes of a peer's port](bugs/security-901-handshakes-have-no-limit-for-an-address.md)
+- [security-902: anybody who reached a gateway read every round's labels](bugs/security-902-anybody-reads-the-labels.md)
 - [sim-50: two checks of the simulator refused correct runs](bugs/sim-50-two-false-violations.md)
 - [sim-400: a late request for a fold counted as a message without authorization](bugs/sim-400-late-fold-request-counted-as-refused.md)
 - [trust-1: one message from a modified phone forges a round](bugs/trust-1-one-phone-forges-a-round.md)

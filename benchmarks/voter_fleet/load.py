@@ -188,6 +188,7 @@ class Shard:
             LoggingApplication(self._log, voter),
             Failover(platform, ServerHints(), schedule.visit_timeout_seconds),
             platform,
+            ticket=b"" if state.is_registered else network.issue_ticket(voter),
         )
         backlog = schedule.backlog if voter in self._last_visit_rounds else 1
         votes = self._votes if may_vote else None

@@ -91,10 +91,10 @@ class _DerivedVoteUploader(VoteUploader):
             state.vote.task,
         )
 
-    async def _send_vote(self, url: str) -> Body:
+    async def _send_vote(self, url: str, attempt: int) -> Body:
         signed, self._vote.is_sent = self._session.sign_statement(self._statement), True
         base_round = self._session.state.last_final_round
-        return await self._send_payload(url, signed, base_round, self._payload)
+        return await self._send_payload(url, signed, attempt, base_round, self._payload)
 
 
 class LightVisit(Visit):
@@ -108,7 +108,7 @@ class LightVisit(Visit):
         log: PhoneLog,
     ) -> None:
         """Without `votes`, the phone does not vote."""
-        super().__init__(session, b"", results.task, backlog)
+        super().__init__(session, session.ticket, results.task, backlog)
         self._network, self._results, self._votes, self._log = network, results, votes, log
 
     async def _send_ticket(self, url: str) -> bool:

@@ -30,3 +30,13 @@ The peer counts connections and the workers know their progress, so an eviction 
 ## What remains
 
 Clients with thousands of addresses, which all keep sending, compete with phones as equals. Nothing before the signature's check tells them apart.
+
+## Rates
+
+Reads of old rounds, parts of task files and a thin uplink are rates. A client is the phone that has signed, so a carrier's phones do not compete as one.
+
+A smaller fixed bucket for each client was rejected: four clients at a quarter each starve the fifth, and a lone phone would catch up four times slower.
+Instead, a token costs a client as many intervals as there are clients that were refused in the last 10 s. That holds for any number of them, and costs nothing without contention.
+
+By itself, that makes a newcomer fail once, and a refused phone backs off for seconds. So the common bucket has two halves. Anybody can empty the upper one; the lower one is only for clients within their share.
+In `test_client_that_asks_rarely_gets_its_share`, a phone that asks once a second competes with one or seven clients that each ask 100 times a second.

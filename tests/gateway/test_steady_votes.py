@@ -144,8 +144,9 @@ def test_checkpoint_far_below_the_quorum_elects_no_labels():
     ],
 )
 def test_phones_that_return_together_can_confirm_the_round_of_their_votes(final_round_count):
-    fleet = Fleet(server_count=3, phone_count=130)
-    returning, others = fleet.phones[: COLD_READ_BURST + 10], fleet.phones[COLD_READ_BURST + 10 :]
+    fleet = Fleet(server_count=3, phone_count=210)
+    returning_count = 2 * COLD_READ_BURST + 10  # above the burst of all clients together
+    returning, others = fleet.phones[:returning_count], fleet.phones[returning_count:]
     fleet.submit_votes(returning, 1)
     fleet.run_round(1, others)
     fleet.fetch_results(returning, 1)

@@ -16,6 +16,7 @@ from tallynet.runtime.documents import encode_document
 
 _Command = Callable[..., None]
 
+_EXAMPLE = Settings(requires_signed_reads=True)  # it has a value for each option
 # By field of `Settings`: its option and the help.
 _OPTIONS = {
     "straggler_timeout_seconds": (
@@ -50,6 +51,10 @@ _OPTIONS = {
         "--minimum-label-votes",
         "Votes that a class needs to become a label. Above 1, tallies need your permission.",
     ),
+    "requires_signed_reads": (
+        "--signed-reads/--unsigned-reads",
+        "Whether only enrolled phones can read labels and tasks. Those of 0.3.0 cannot sign.",
+    ),
 }
 
 
@@ -58,7 +63,7 @@ def add_setting_options(defaults: Settings | None = None) -> Callable[[_Command]
 
     def add_options(command: _Command) -> _Command:
         for name, (option, text) in reversed(_OPTIONS.items()):
-            value_type, default = type(getattr(Settings(), name)), getattr(defaults, name, None)
+            value_type, default = type(getattr(_EXAMPLE, name)), getattr(defaults, name, None)
             command = click.option(option, name, type=value_type, default=default, help=text)(
                 command
             )

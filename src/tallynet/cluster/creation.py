@@ -70,7 +70,10 @@ def create_cluster(
         ports = assign_gateway_ports(roster, gateway_port)
         members = tuple(map(add_signing_key, members, keys))
         gateways = InitialGateways(staging_path, members, keys, ports, settings)
-        settings = replace(settings, cluster_version=NEWEST_VERSION)
+        is_signed = settings.requires_signed_reads is not False
+        settings = replace(
+            settings, cluster_version=NEWEST_VERSION, requires_signed_reads=is_signed
+        )
         genesis = Genesis(settings, operator_key.public_key, members, gateways.server_list)
         genesis_digest, genesis_writer = genesis.compute_digest(), GenesisWriter(genesis.encoded)
         (staging_path / PEERS_NAME).mkdir()

@@ -71,6 +71,10 @@ class Settings(Struct, frozen=True, kw_only=True):
     task_file_size: Annotated[int, Meta(ge=1, le=MAXIMUM_TASK_FILE_BYTES)] | UnsetType = UNSET
     # The task's learners refuse to vote under a lower `minimum_label_votes`, so no order sets one.
     task_minimum_label_votes: Annotated[int, Meta(ge=1)] | UnsetType = UNSET
+    # Whether gateways serve results, labels and task files only to enrolled phones. A new network
+    # does. It is unset in one of release 0.3.0, whose phones cannot sign their reads. See
+    # journal/decisions/signed-reads.md.
+    requires_signed_reads: bool | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         limits = {

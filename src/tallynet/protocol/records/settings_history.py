@@ -34,6 +34,7 @@ CHANGEABLE_SETTINGS = (
     "cohort_minimum_percent",
     "retained_round_count",
     "minimum_label_votes",
+    "requires_signed_reads",
     "cluster_version",
 )
 
@@ -117,6 +118,10 @@ def apply_changes(settings: Settings, changes: SettingChanges) -> Settings:
         settings = replace(settings, task_minimum_label_votes=msgspec.UNSET)
     for name in () if "task_digest" in changes else sorted(changes.keys() - CHANGEABLE_SETTINGS):
         raise OrderRefusedError(f"{name!r} is no setting that an order can change")
+    if "requires_signed_reads" in changes and settings.cluster_version < VERSION_8:
+        raise OrderRefusedError(
+            f"signed reads need cluster version {VERSION_8}; run `tallynet cluster upgrade` first"
+        )
     next_version = settings.cluster_version + 1
     if (version := changes.get("cluster_version", next_version)) != next_version:
         raise OrderRefusedError(f"cluster_version is {version}; expected {next_version}")

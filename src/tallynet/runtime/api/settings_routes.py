@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from tallynet.protocol.records.key_order import KeyOrder
-from tallynet.protocol.records.settings_history import apply_changes
+from tallynet.protocol.records.settings_history import apply_changes, decode_changes
 from tallynet.runtime.api.bodies import RoundSettings
 from tallynet.runtime.api.diagnosis import explain_status
 from tallynet.runtime.api.endpoints import Endpoint
@@ -46,3 +46,11 @@ def check_last_order(driver: Driver, orders: Sequence[KeyOrder]) -> None:
         raise ApiError(409, "replayed_order", message)
     if reason := driver.requests.find_order_refusal(keyring.select_orders(orders)):
         raise ApiError(422, "invalid_order", reason)
+    requires_signed_reads = decode_changes(order).get("requires_signed_reads")
+    is_required = keyring.settings.newest_settings.requires_signed_reads
+    if requires_signed_reads and not is_required and driver.peer.registry.phones:
+        reason = "only a listed gateway knows which phones sign their reads; submit the order there"
+        if (gateway := driver.peer.gateway) is None or (
+            reason := gateway.access.explain_order_refusal()
+        ):
+            raise ApiError(422, "invalid_order", reason)

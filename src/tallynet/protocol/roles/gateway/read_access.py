@@ -29,11 +29,28 @@ class ReadAccess:
 
     @property
     def is_required(self) -> bool:
-        return False  # no setting requires it yet
+        return bool(self._history.epoch.settings.requires_signed_reads)
 
-    def find_signing_phones(self) -> PeerSet:
-        """Return those that have signed a read at any gateway, as far as this process knows."""
-        return self._merge_phones() | self._reported_phones
+    def explain_order_refusal(self) -> str:
+        """Return why an order must not require signed reads yet, or "".
+
+        A phone that cannot read cannot vote, and only another `Final` could undo the order.
+        """
+        history = self._history
+        if not history.last_final_round:
+            return "no round is final, so it is unknown which phones sign their reads"
+        decision, final = history.get_final(history.last_final_round)
+        registry = history.build_registry(decision.height)
+        signers = self._merge_phones() | self._reported_phones | registry.acceptors
+        if shortfall := registry.find_shortfall(
+            final.participants & signers, history.epoch.settings
+        ):
+            return (
+                f"round {decision.round_number} would not be final without the phones that do not "
+                f"sign their reads: {shortfall}. Submit the order through a listed gateway, once "
+                "enough updated phones have voted in a round since its start"
+            )
+        return ""
 
     def identify_reader(self, authorization: str) -> int | None:
         """Return the phone that has signed. If the network needs none, any failure gives None."""
