@@ -149,6 +149,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Encoding of partial tallies](decisions/tally-encoding.md)
 - [A participation target above the quorum, and the estimated quorum time](decisions/target-participation.md)
 - [Changing the task of a running network](decisions/task-changes.md)
+- [A change of the task must not strand a fleet](decisions/tasks-on-phones.md)
 - [Half of the timeouts, one health record and one request](decisions/timeouts.md)
 - [Transport and process](decisions/transport.md)
 - [Servers keep the connections of phones that vanish silently](decisions/vanished-phones.md)
@@ -205,6 +206,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-710: a tally request used the probe count of the previous task](bugs/api-710-tally-range-of-the-previous-task.md)
 - [api-711: a phone that could not write reports an earlier final round](bugs/api-711-full-disk-lowers-a-phones-round.md)
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
+- [clients-3: an announced task fills a phone's disk](bugs/clients-3-task-file-fills-the-disk.md)
 - [clients-11: the backup of a phone lacked its labels](bugs/clients-11-backup-omits-labels.md)
 - [core-2: erased votes stayed readable in the database file](bugs/core-2-erased-votes-in-pages.md)
 - [core-3: a superseded sum of one vote outlived the erasure](bugs/core-3-superseded-sum-keeps-vote.md)
@@ -423,6 +425,22 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [learn-301: the letters of `Quenvark!92` reached other phones](bugs/learn-301-password-letters-are-published.md)
 - [learn-302: suggestions were misspelled or fragments, and right prefixes found nothing](bugs/learn-302-misspelled-suggestions.md)
 - [learn-303: half a character disabled the whole private text](bugs/learn-303-damaged-line-disables-text.md)
+- [learners-1: phones cannot vote after a revert to the first task](bugs/learners-1-revert-to-the-first-task.md)
+- [learners-2: a revert leaves a checkpoint without its task](bugs/learners-2-revert-deletes-the-checkpoints-task.md)
+- [learners-3: the fleet elects a word that nobody has typed](bugs/learners-3-java-spells-with-another-trie.md)
+- [learners-4: a keyboard on a task of 0.2.0 refuses every new task](bugs/learners-4-old-tokenizer-refuses-new-tasks.md)
+- [learners-6: a lower minimum of votes stops the phones for good](bugs/learners-6-lower-minimum-stops-the-phones.md)
+- [learners-7: a learner on an outbound-only peer cannot pass two switches](bugs/learners-7-outbound-peer-lacks-earlier-tasks.md)
+- [learners-8: after a revert, no learner with a fixed task can vote](bugs/learners-8-revert-locks-out-fixed-learners.md)
+- [learners-9: Java and Python split ordinary English differently](bugs/learners-9-java-splits-english-differently.md)
+- [learners-10: one round with a minimum of 1 stops a Java keyboard for good](bugs/learners-10-java-stops-at-a-round-without-exponents.md)
+- [learners-11: `learn visit` skips the rounds that another program has passed](bugs/learners-11-peer-run-makes-a-learner-skip-rounds.md)
+- [learners-12: a switch comes a round late](bugs/learners-12-switch-ignores-the-last-reports.md)
+- [learners-13: a sleeping phone skips the rounds of a returning task](bugs/learners-13-rounds-of-a-returning-task-are-skipped.md)
+- [learners-14: `learn visit` accepts a checkpoint of replaced rounds](bugs/learners-14-checkpoint-of-replaced-rounds.md)
+- [learners-15: a vote for one task is counted under another](bugs/learners-15-refused-checkpoint-changes-the-task.md)
+- [learners-16: a keyboard with its own tokenizer votes below its minimum](bugs/learners-16-keyboard-votes-below-its-minimum.md)
+- [learners-17: `task publish` refuses a task with its own tokenizer](bugs/learners-17-publish-refuses-an-own-tokenizer.md)
 - [limits-1: a large tally ended each proposer in turn](bugs/limits-1-large-manifest-ends-proposers.md)
 - [limits-4: a permission for an index of 10,000,000 or more was refused](bugs/limits-4-permission-of-a-high-index.md)
 - [min-1: a cut-off 20% of the registry finalized the open round](bugs/min-1-minority-finalizes.md)
@@ -437,6 +455,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [min-163: a phone that a round's decision registered was ready before it had confirmed that round](bugs/min-163-new-phone-is-ready-before-it-confirms.md)
 - [operator-2: replacing the servers lost the file of the open task](bugs/operator-2-removal-loses-task-file.md)
 - [operator-3: a round never became final after its servers were restored](bugs/operator-3-restore-loses-confirmations.md)
+- [operator-14: two uploads of tasks delete each other](bugs/operator-14-uploads-delete-each-other.md)
 - [operator-17: a peer could not start while a backup was reading its database](bugs/operator-17-start-during-backup.md)
 - [ops-1: revoking a duplicate removed the registered device](bugs/ops-1-revoking-duplicate-removes-other.md)
 - [ops-2: `keys rotate` replaced a link to the operator key](bugs/ops-2-rotation-replaces-link.md)
@@ -497,6 +516,9 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [page-53: a lost round hid the label shares of all older rounds](bugs/page-53-lost-round-hides-older-shares.md)
 - [page-54: a running dashboard showed a round that a recovery had decided again](bugs/page-54-abandoned-round-stays.md)
 - [page-55: the critical alert missed a stall, and fired in a healthy network](bugs/page-55-critical-alert-counts-peers.md)
+- [pilot-1: new phones that ship the announced task stop the rounds](bugs/pilot-1-new-phones-with-the-announced-task.md)
+- [pilot-2: a visit votes text that its user has deleted](bugs/pilot-2-visit-votes-deleted-text.md)
+- [pilot-4: a cohort minimum waits for servers that never vote](bugs/pilot-4-cohort-minimum-waits-for-servers.md)
 - [ret-1: a short pause of a leaving server lost final labels](bugs/ret-1-paused-leaving-server.md)
 - [ret-2: a reboot after `submit` skipped the handover](bugs/ret-2-restart-after-submit.md)
 - [ret-3: the handover ignored a new server that was down](bugs/ret-3-stopped-new-server.md)

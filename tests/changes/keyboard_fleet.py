@@ -85,14 +85,14 @@ class KeyboardFleet:
         for _ in range(round_count):
             self.run_round(*devices)
 
-    def run_round(self, *devices, **options):
-        self.finish_round({device: device.vote(**options) for device in devices})
+    def run_round(self, *devices, is_ready=True, **options):
+        self.finish_round({device: device.vote(**options) for device in devices}, is_ready)
 
-    def finish_round(self, device_votes):
+    def finish_round(self, device_votes, is_ready=True):
         """The servers vote as the reference does. That of an absent trainer abstains."""
         number, votes = self.open_round, list(device_votes.values())
         fleet_vote, digest = self.reference.create_vote(), self._settings[number].task_digest
-        announced = self.client.get_settings().announced_task
+        announced = self.client.get_settings().announced_task if is_ready else None
         for index, client in self.network.clients.items():
             if all(device.index != index for device in device_votes):
                 votes.append(fleet_vote if index < VOTER_COUNT else np.full_like(fleet_vote, -1))

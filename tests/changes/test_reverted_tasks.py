@@ -139,3 +139,17 @@ def test_java_keyboard_learns_a_round_without_count_exponents(tmp_path, java_com
         fleet.run_round(phone)
 
         phone.check_model()
+
+
+def test_java_keyboard_deletes_the_file_of_a_cancelled_task(keyboard_fleet, java_command):
+    fleet = keyboard_fleet
+    (phone := fleet.create_java_device(java_command)).enroll()
+    fleet.publish_task("B")
+    fleet.run_round(is_ready=False)
+    fleet.run_round(phone, is_ready=False)
+    assert len(list(phone.directory.glob("task-" + "?" * 64))) == 1
+    fleet.switch_task("C")
+
+    fleet.run_round(phone)
+
+    assert len(list(phone.directory.glob("task-" + "?" * 64))) == 1

@@ -130,7 +130,9 @@ def test_task_with_its_own_tokenizer_is_published_with_its_settings(
     cluster = create_running_cluster(3, minimum_label_votes=3)
     task = create_task(tmp_path, generate_text(0, 300), tokenizer=Tokenizer("own", str.split))
     task.write_file(tmp_path / "own.task")
+    options = ("--probes=7", "--classes=3", f"--task-digest={task.compute_digest()}")
 
+    assert "probe_count is 7" in publish_task(cluster, tmp_path / "own.task", *options, exit_code=2)
     publish_task(cluster, tmp_path / "own.task")
 
     announced = create_clients(cluster)[1].get_settings().announced_task

@@ -5,6 +5,8 @@ import random
 
 import pytest
 
+from tests.changes.keyboard_fleet import DEVICE_TEXT, FLEET_TEXT
+
 ROUND_COUNT = 16
 SEEDS = range(*map(int, os.environ.get("TALLYNET_MODEL_SEEDS", "0:3").split(":")))
 
@@ -48,10 +50,9 @@ def test_learners_follow_random_orders(keyboard_fleet, java_command, seed):
                 crash_point = generator.choice([None, generator.randrange(24)])
                 votes[device] = device.vote(None if device.is_new else backlog, crash_point)
                 wake_rounds[device] = number + generator.choice([1, 1, 2, 3, 6])
-        fleet.finish_round(votes)
+        fleet.finish_round(votes, is_ready=generator.random() < 0.7)
         for device in votes:
             device.check_model()
 
-    assert set(fleet.reference.keyboard.get_state()["spellings"]) <= {"zonk", "zap", "zesty"} | {
-        *("zone", "zed", "quip", "swordfish", "tea")
-    }
+    elected_words = fleet.reference.keyboard.get_state()["spellings"]
+    assert set(elected_words) <= set((FLEET_TEXT + DEVICE_TEXT).split())

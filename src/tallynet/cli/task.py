@@ -44,18 +44,10 @@ def publish_task_file(
     that.
     """
     content = _read_file(task_path)
-    if not (options := {name: value for name, value in values.items() if value is not None}):
-        from tallynet.learning.text_task import read_text_task  # it imports SciPy
-
-        settings = read_text_task(task_path, tokenizer=None).create_settings()
-    elif not {"probe_count", "class_count"} <= options.keys():
+    options = {name: value for name, value in values.items() if value is not None}
+    if options and not {"probe_count", "class_count"} <= options.keys():
         raise click.UsageError("Give both --probes and --classes, or neither and no other size.")
-    else:
-        options.setdefault("task_digest", hashlib.sha256(content).hexdigest())
-        try:
-            settings = Settings(**options)  # type: ignore[arg-type]
-        except ValueError as error:
-            raise click.UsageError(str(error)) from error
+    settings = _describe_task(task_path, content, options)
     client = Client.from_peer_directory(peer_directory)
     print_wait_notice(timeout)
     report_order(publish_task(directory, client, settings, content, timeout))
@@ -100,6 +92,26 @@ def restore_task_file(peer_directory: Path, task_path: Path) -> None:
             f"no published task has the file {task_path}, with SHA-256 {file_digest}"
         )
     client.upload_task_file(content)
+
+
+def _describe_task(path: Path, content: bytes, options: dict[str, int | str]) -> Settings:
+    """Learners are ready once they have a file, so its order must have the file's own settings."""
+    from tallynet.learning.text_task import read_text_task  # it imports SciPy
+
+    try:
+        settings = read_text_task(path, tokenizer=None).create_settings()
+    except OperatorError:
+        if not options:
+            raise
+        values = {"task_digest": hashlib.sha256(content).hexdigest()} | options
+        try:
+            return Settings(**values)  # type: ignore[arg-type]
+        except ValueError as error:
+            raise click.UsageError(str(error)) from error
+    for name, value in options.items():
+        if value != (actual := getattr(settings, name)):
+            raise click.UsageError(f"{name} is {value}; the task in {path} has {actual}.")
+    return settings
 
 
 def _read_file(path: Path) -> bytes:

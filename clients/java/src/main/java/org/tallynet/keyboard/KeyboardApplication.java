@@ -94,11 +94,10 @@ public abstract class KeyboardApplication implements Application {
     }
 
     private void changeTask(Keyboard changed, KeyboardTask task) throws IOException {
-        String previousDigest = changed.getTask().getDigest();
-        if (previousDigest.equals(task.getDigest())) return;
+        if (changed.getTask().getDigest().equals(task.getDigest())) return;
         changed.changeTask(task);
         writeState(changed);
-        tasks.deleteFile(previousDigest);
+        tasks.deleteOtherFiles(task.getDigest());
     }
 
     /** After an exception, the next call reads the stored state again. */

@@ -4,7 +4,9 @@ import java.io.File;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.logging.Logger;
 import org.tallynet.voter.DurableFile;
 
@@ -56,9 +58,17 @@ final class TaskStore {
         }
     }
 
-    void deleteFile(String digest) throws IOException {
-        Files.deleteIfExists(locateFile(digest).toPath());
-        Files.deleteIfExists(new File(locateFile(digest) + ".lock").toPath());
+    /** A visit downloads a task again if a later round has it, or if it is announced. */
+    void deleteOtherFiles(String keptDigest) throws IOException {
+        String keptName = locateFile(keptDigest).getName();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory.toPath())) {
+            for (Path path : paths) {
+                String name = path.getFileName().toString();
+                if (name.matches("task-[0-9a-f]{64}(\\.\\w+)?") && !name.startsWith(keptName)) {
+                    Files.delete(path);
+                }
+            }
+        }
     }
 
     /** A task digest is any text, so the name has its hash. */
