@@ -27,6 +27,9 @@ Nobody is evicted below a limit, so a single address can use a whole budget, and
 Connections are different, since under a true overload each evicted one has wasted a handshake. One that progresses is evicted only if its address has over 64, and over twice as many as the newcomer's.
 The peer counts connections and the workers know their progress, so an eviction takes up to 0.2 s to free anything. The last 128 connections are therefore reserved for addresses that have few.
 
+A request beyond its address's rate still costs the peer a refusal, and open connections could repeat it without any bound. The 16th such refusal now closes the connection, so the limit on new connections bounds them at 3,200 a second.
+Closing at the first one would make a carrier's phones pay a handshake for each burst.
+
 ## What remains
 
 Clients with thousands of addresses, which all keep sending, compete with phones as equals. Nothing before the signature's check tells them apart.

@@ -356,6 +356,17 @@ def test_rate_limit_of_one_address_spares_the_others(run_with_frontend):
     run_with_frontend(run_test, request_rate=1)
 
 
+def test_connection_that_ignores_its_rate_limit_is_closed(run_with_frontend, monkeypatch):
+    monkeypatch.setattr(admission, "time", types.SimpleNamespace(monotonic=lambda: 1e9))
+
+    async def run_test(endpoint):
+        requests = GET.replace(b"close", b"keep-alive") * 100 + GET
+        answers = await read_until_closed(await endpoint.open_connection(requests))
+        assert answers.count(b"HTTP/1.1 429") == 16
+
+    run_with_frontend(run_test, request_rate=1)
+
+
 def test_worker_reuses_only_an_answer_of_its_connections_version(run_with_frontend, monkeypatch):
     monkeypatch.setattr(answer_cache, "MAX_CONNECTION_AGE_SECONDS", HANG_TIMEOUT_SECONDS)
 

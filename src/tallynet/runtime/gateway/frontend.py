@@ -29,6 +29,7 @@ MAX_BUFFERED_BYTES = 128 * 2**20  # of all bodies that one worker is receiving
 MAX_ANSWER_BYTES = 128 * 2**20  # of all answers that one worker is sending
 EVICTED_FRACTION = 1 / 8  # of an exhausted budget, so that a scan of all connections is rare
 PROTECTED_CONNECTION_COUNT = 64  # of one address, as long as they make progress
+MAX_RATE_REFUSAL_COUNT = 16  # of a connection; each costs the peer about as much as a request
 MAX_HEAD_BYTES = 2**15  # also of a chunk's header and of trailers
 
 
@@ -111,6 +112,7 @@ class _HttpConnection:
         self._head_bytes = 0  # since the parser has last passed on a head or a part of a body
         self._is_waiting = False  # for the peer
         self._request_count = 0  # of those that have started
+        self._rate_refusal_count = 0
         self.answer_bytes = 0  # its part of `Frontend.answer_bytes`
         self._tls = TlsConnection(
             connection, frontend.acceptor, self._serve_requests, self._handle_closure
@@ -299,7 +301,9 @@ class _HttpConnection:
             self._serve_requests()
 
     def _send_answer(self, request: _Request, answer: Answer) -> None:
-        is_last, delay = request.is_last or not self._tls.is_reusable, answer.retry_after_seconds
+        self._rate_refusal_count += answer.status_code == HTTPStatus.TOO_MANY_REQUESTS
+        is_reusable = self._tls.is_reusable and self._rate_refusal_count < MAX_RATE_REFUSAL_COUNT
+        is_last, delay = request.is_last or not is_reusable, answer.retry_after_seconds
         head = _format_head(answer.status_code, int(time.time()))
         head += b"" if delay is None else b"Retry-After: %d\r\n" % delay
         head += b"Connection: close\r\n" if is_last else b""
