@@ -24,3 +24,8 @@ A server that has blobs of such a round and is no keeper fetches its manifest.
 
 `tests/simulation/test_restored_sums.py`: `test_sum_of_one_vote_is_erased_if_the_final_adds_no_vote` and
 `test_share_that_arrives_after_the_erasure_is_erased_also_by_a_server_that_is_no_keeper`.
+
+## Attempts and wrong guesses
+
+The first version ran only on servers, but every peer asked it for `last_erased_round`, which then stayed behind on outbound-only peers.
+It also ignored a round that still lacks its final sum. `test_every_peer_reports_the_erasure_of_a_round_with_a_checkpoint_once_it_has_its_sum` covers both.

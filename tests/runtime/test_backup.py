@@ -271,3 +271,13 @@ def test_backup_of_a_phone_has_all_of_its_files(tmp_path, has_config):
         return {p.relative_to(root): p.read_bytes() for p in root.rglob("*") if p.is_file()}
 
     assert read_files(tmp_path / "backup") == read_files(path)
+
+
+@run_async
+async def test_backup_fails_if_a_blob_is_damaged(peer_path, tmp_path):
+    with open_peer(peer_path) as storage:
+        await write_batch(storage, WriteBatch({Key(Table.BLOB, 1, b"a"): b"value"}, {}))
+    (path := peer_path / "state/blobs/1/61").write_bytes(path.read_bytes()[:-1])
+    arguments = ("peer", "backup", peer_path, tmp_path / "backup")
+    assert f"{path} is damaged" in await asyncio.to_thread(run_command, *arguments, exit_code=1)
+    assert not (tmp_path / "backup").exists()

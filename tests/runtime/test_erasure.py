@@ -85,6 +85,22 @@ async def test_start_erases_the_copies_that_an_earlier_release_has_left(tmp_path
         assert not list_readable_heights(tmp_path, heights)
 
 
+@run_async
+async def test_votes_of_an_abandoned_chain_are_erased(tmp_path):
+    with open_database(tmp_path) as storage:
+        await write_batch(storage, build_height_batch(1, random.Random(0)))
+        await write_batch(storage, WriteBatch({}, {}, {Table.FRAGMENT: 1}))
+        assert (storage.erased_height, list_readable_heights(tmp_path, [1])) == (1, [])
+
+
+@run_async
+async def test_start_erases_the_blob_that_a_killed_process_was_writing(tmp_path):
+    (tmp_path / "blobs").mkdir()
+    (tmp_path / "blobs/partial").write_bytes(build_marker(1))
+    with open_database(tmp_path):
+        assert not list_readable_heights(tmp_path, [1])
+
+
 async def retry_checkpoint(storage):
     storage.retry_checkpoint()
     done = asyncio.get_running_loop().create_future()

@@ -219,6 +219,16 @@ def test_sum_of_one_vote_is_erased_if_the_final_adds_no_vote():
     assert all(find_last_erased_round(simulation, peer) == 1 for peer in range(6))
 
 
+def test_every_peer_reports_the_erasure_of_a_round_with_a_checkpoint_once_it_has_its_sum():
+    simulation, _, peers = start_servers(3, 2)
+    admit_votes(simulation, [0])
+    request_checkpoint(simulation)
+    run_round(simulation, peers)
+    assert not any(find_last_erased_round(simulation, peer) for peer in peers)
+    wait_for_sum(simulation)
+    assert all(find_last_erased_round(simulation, peer) == 1 for peer in peers)
+
+
 def test_share_that_arrives_after_the_erasure_is_erased_also_by_a_server_that_is_no_keeper():
     simulation, servers, _ = start_servers(100)
     admit_votes(simulation, [0])

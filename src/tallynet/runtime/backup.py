@@ -11,7 +11,7 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 from tallynet.errors import OperatorError
-from tallynet.runtime.blob_files import PARTIAL_NAME
+from tallynet.runtime.blob_files import PARTIAL_NAME, find_damaged_blob
 from tallynet.runtime.commit_counter import get_counter_path, read_commit_record
 from tallynet.runtime.commit_marker import STAMP_NAME, UNMATCHED_STAMP
 from tallynet.runtime.database import (
@@ -105,6 +105,11 @@ def _copy_server_state(source: Path, destination: Path, owner: Owner) -> None:
     _copy_database(source, destination)
     _copy_new_files(source.parent, destination.parent)
     asyncio.run(_verify_database(destination, owner, commit_count))
+    if (path := find_damaged_blob(destination.parent)) is not None:
+        raise OperatorError(
+            f"{source.parent / path} is damaged. Delete it, and repeat this command once the peer "
+            "has fetched it again and its first_missing_round is null"
+        )
 
 
 def _copy_new_files(source: Path, destination: Path) -> None:

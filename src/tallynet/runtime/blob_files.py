@@ -32,7 +32,8 @@ class BlobFiles:
         self._path = state_path / BLOB_DIRECTORY_NAME
         self._names: dict[int, set[bytes]] = {}  # by round: of the files that are fsynced
         self._versions: dict[int, tuple[int, int]] = {}  # by round: its inode and ctime, as listed
-        for round_number in self._list_rounds():
+        (self._path / PARTIAL_NAME).unlink(missing_ok=True)  # its sum may be erased since
+        for round_number in self.list_rounds():
             self._names[round_number] = self._list_files(round_number)
 
     def list_names(self, round_number: int) -> list[bytes]:
@@ -43,14 +44,14 @@ class BlobFiles:
         if key.name not in self._names.get(key.number, ()):
             return None
         try:
-            content = self._get_path(key).read_bytes()
+            content = self.get_path(key).read_bytes()
         except OSError as error:
             if error.errno not in _LOSS_ERRORS:
                 return None
             content = b""
-        if content[:_CHECKSUM_BYTES] == _encode_checksum(key, value := content[_CHECKSUM_BYTES:]):
+        if (value := _decode_file(key, content)) is not None:
             return value
-        log_warning("blob_damaged", path=str(self._get_path(key)))
+        log_warning("blob_damaged", path=str(self.get_path(key)))
         self._names[key.number].remove(key.name)
         return None
 
@@ -81,7 +82,7 @@ class BlobFiles:
                 self._versions.pop(key.number, None)
 
     def write_files(self, batch: WriteBatch) -> None:
-        directories = {self._get_path(key).parent for key in batch.rows}
+        directories = {self.get_path(key).parent for key in batch.rows}
         if not directories:
             return
         for directory in (self._path, *directories):
@@ -92,16 +93,16 @@ class BlobFiles:
         partial_path.unlink(missing_ok=True)
         for key, value in batch.rows.items():
             write_new_file(partial_path, _encode_checksum(key, value) + value)
-            partial_path.replace(self._get_path(key))
+            partial_path.replace(self.get_path(key))
         for directory in directories:
             sync_directory(directory)
 
     def delete_files(self, batch: WriteBatch) -> None:
         """It syncs nothing: a file that a crash brings back is deleted again."""
         for key in batch.deletions:
-            self._get_path(key).unlink(missing_ok=True)
+            self.get_path(key).unlink(missing_ok=True)
         if (first_round := batch.truncations.get(Table.BLOB)) is not None:
-            for round_number in self._list_rounds():
+            for round_number in self.list_rounds():
                 if round_number < first_round:
                     shutil.rmtree(self._path / str(round_number))
 
@@ -123,13 +124,24 @@ class BlobFiles:
         names = filter(_NAME_PATTERN.fullmatch, os.listdir(self._path / str(round_number)))
         return set(map(bytes.fromhex, names))
 
-    def _list_rounds(self) -> list[int]:
+    def list_rounds(self) -> list[int]:
         with contextlib.suppress(FileNotFoundError):
             return list(map(int, filter(_ROUND_PATTERN.fullmatch, os.listdir(self._path))))
         return []
 
-    def _get_path(self, key: Key) -> Path:
+    def get_path(self, key: Key) -> Path:
         return self._path / str(key.number) / key.name.hex()
+
+
+def find_damaged_blob(state_path: Path) -> Path | None:
+    """Return the first file that does not match its checksum, relative to `state_path`."""
+    files = BlobFiles(state_path)
+    for round_number in sorted(files.list_rounds()):
+        for name in sorted(files.list_names(round_number)):
+            key = Key(Table.BLOB, round_number, name)
+            if _decode_file(key, (path := files.get_path(key)).read_bytes()) is None:
+                return path.relative_to(state_path)
+    return None
 
 
 def split_batch(batch: WriteBatch) -> tuple[WriteBatch, WriteBatch]:
@@ -149,6 +161,11 @@ def split_batch(batch: WriteBatch) -> tuple[WriteBatch, WriteBatch]:
         )
 
     return select_part(is_blob=False), select_part(is_blob=True)
+
+
+def _decode_file(key: Key, content: bytes) -> bytes | None:
+    value = content[_CHECKSUM_BYTES:]
+    return value if content[:_CHECKSUM_BYTES] == _encode_checksum(key, value) else None
 
 
 def _encode_checksum(key: Key, value: bytes) -> bytes:

@@ -165,6 +165,7 @@ class Storage:
         is_erasure = any(key.table is Table.VOTE_IDS for key in batch.rows)
         for table, start in batch.discards.items():
             self._index.discard_keys(table, start)
+            is_erasure |= table in _VOTE_TABLES
         for key in batch.deletions:
             if self._index.has_key(*key):
                 self._index.remove_key(*key)

@@ -145,11 +145,11 @@ class Repair:
         self._labels.handle_request(sender, request, is_lost)
 
     def check_timeouts(self, is_voting: bool) -> None:
+        self.sum_eraser.check_timeouts()
         if not self._has_share:
             return
         for share in self._shares.values():
             share.check_timeouts()
-        self.sum_eraser.check_timeouts()
         self._unrecorded_sums.check_timeouts()
         self.silent_servers.check_timeouts(is_voting)
 

@@ -36,8 +36,10 @@ class SumEraser:
         self._unsynced_rounds: list[int] = []
 
     def find_unerased_round(self) -> int | None:
+        """A round that lacks its final sum keeps the earlier ones."""
         self._update_rounds()
-        return min([*self._rounds, *self._unsynced_rounds], default=None)
+        rounds = filter(self._has_several_heights, self._history.list_unstored_rounds())
+        return min([*self._rounds, *self._unsynced_rounds, *rounds], default=None)
 
     def check_timeouts(self) -> None:
         """Each call examines at most one manifest."""
@@ -59,8 +61,11 @@ class SumEraser:
         self._rounds.update(
             number
             for number in changed & self._seen.keys()
-            if len(history.list_heights(number)) > 1 and history.find_final_sum(number)
+            if self._has_several_heights(number) and history.find_final_sum(number)
         )
+
+    def _has_several_heights(self, number: int) -> bool:
+        return len(self._history.list_heights(number)) > 1
 
     def _erase_round(self, number: int) -> bool:
         store, manifest_hash = self._blobs.store, self._seen[number].manifest_hash
