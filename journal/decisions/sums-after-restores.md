@@ -17,8 +17,11 @@ A server cannot know that a recovery will follow while it catches up, so none er
 ## How the votes become a sum again
 
 Which tasks exist, who may request what, and which votes are needed all follow from the round's ledger. A local recount would need an exception in each.
-So a decision *voids* the sum (`Decision.voided_sums`): the ledger returns to what it was at the `Final`, and the ordinary fold does the rest.
+So a decision *voids* the sum (`Decision.voided_sums`): the ledger returns to its previous sum, or to none, and the ordinary fold does the rest. If that sum is lost too, the same happens again.
+The open round's sum is voided by the abort that would otherwise drop it, with all of its voters.
 If the votes do not suffice either, the ordinary report records the loss. If the old sum returns with a later backup, it is found as an unrecorded one.
+
+The first version voided only a sum that follows the `Final`, on the wrong guess that the tasks of the `Final` read the sum that its height had. They read the newest ledger, so one pure function covers every sum.
 
 A request for an inventory also tells its receiver that someone keeps the votes. That receiver reports the round as missing, and not as lost.
 
@@ -34,6 +37,6 @@ Votes that no stored sum replaces stay until their round expires, since a voter 
 
 ## Open problems
 
-- Only a sum that was recorded after the `Final` can be voided, because the tasks of the `Final` add to the sum that it names. If a sum of the open round is lost, the restored servers keep the votes, but nothing sums them.
+- A sum from before the `Final` is not voided in a round that has reset its codec, since its votes may be undecodable.
 - A voided sum that lacked only some blobs served the other rows before. If the votes do not suffice either, no row is served until the missing blobs return.
 - A server that was only paused or cut off, and whose process outlives the others' restore, erases when it fetches the decision.

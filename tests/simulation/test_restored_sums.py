@@ -23,6 +23,7 @@ from tests.simulation.support import (
     start_network,
     start_peers,
     submit_recovery,
+    submit_votes,
 )
 
 
@@ -247,19 +248,38 @@ def test_share_that_arrives_after_the_erasure_is_erased_also_by_a_server_that_is
     assert not any(node.storage.read_row(key) for node in simulation.nodes.values())
 
 
-@pytest.mark.xfail(strict=True, reason="journal/decisions/sums-after-restores.md, open problems")
-def test_votes_of_older_backups_replace_a_lost_sum_of_the_open_round():
+def restore_older_backups_of_a_folded_round(has_earlier_sum, is_final):
+    """Only server 0 has the last sum of the open round. Return the simulation and the voters."""
     simulation = start_network(
-        8, FIXED_RATES, target_participation_percent=100, target_timeout_seconds=300
+        8, FIXED_RATES, target_participation_percent=100, target_timeout_seconds=900
     )
-    servers = list(range(8))
-    admit_votes(simulation, servers[:6])
+    servers, voters = list(range(8)), list(range(1, 7))
+    admit_votes(simulation, voters[:2])
+    if has_earlier_sum:
+        fold_open_round(simulation, 7)
+    admit_votes(simulation, voters[2:])
+    simulation.scheduler.advance_time(3)
     backups = back_up_servers(simulation, servers[1:])
     fold_open_round(simulation, 7)
-    simulation.wait_for_round(1, 600)
-    simulation.scheduler.advance_time(5)
+    if is_final:
+        simulation.wait_for_round(1, 1000)
+        simulation.scheduler.advance_time(5)
     backups |= back_up_servers(simulation, [0])
-
+    for backup in backups.values():  # as if they were phones, no voter sends its vote again
+        backup.destroy_rows([key for key in backup.list_keys() if key.table is Table.VOTE])
     restore_servers(simulation, servers, backups)
+    return simulation, voters
 
-    check_tally_is_stored(simulation, servers)
+
+@pytest.mark.parametrize("has_earlier_sum", [False, True])
+def test_votes_of_older_backups_replace_a_lost_sum_from_before_the_final(has_earlier_sum):
+    simulation, _ = restore_older_backups_of_a_folded_round(has_earlier_sum, is_final=True)
+    check_tally_is_stored(simulation, list(range(8)))
+
+
+@pytest.mark.xfail(strict=True, reason="an abort drops the sum")
+@pytest.mark.parametrize("has_earlier_sum", [False, True])
+def test_open_round_counts_the_votes_of_older_backups_in_place_of_its_lost_sum(has_earlier_sum):
+    simulation, voters = restore_older_backups_of_a_folded_round(has_earlier_sum, is_final=False)
+    submit_votes(simulation, [0, 7])
+    assert set(voters) <= set(simulation.wait_for_round(1, 1500).counted)

@@ -33,7 +33,7 @@ class ListedBatch(NamedTuple):
 class ListedRound:
     attempt: int = 1
     stored: Sum | None = None
-    sum_at_final: Sum | None = None  # to which the voiding of a later one returns
+    earlier_sums: list[Sum | None] = field(default_factory=list)  # a voiding returns to the last
     summed: list[ListedBatch] = field(default_factory=list)
     unsummed: list[ListedBatch] = field(default_factory=list)
     released_cells: set[tuple[int, int]] = field(default_factory=set)  # (height, cell index)
@@ -62,8 +62,6 @@ class LedgerChecker:
     def _check_decision(self, decision: Decision) -> None:
         for stored in decision.stored:
             self._record_sum(stored)
-        for round_number in decision.voided_sums:
-            self._void_sum(round_number)
         listed, outcome = self.rounds[decision.round_number], decision.outcome
         cell_indices = range(len(self._chain.get_epoch(decision.height).layout.cells))
         if isinstance(outcome, Final):
@@ -73,6 +71,8 @@ class LedgerChecker:
             self._apply_abort(listed, decision, outcome)
         if isinstance(outcome, Abort | Checkpoint):
             self._apply_batches(listed, decision, outcome)
+        for round_number in decision.voided_sums:
+            self._void_sum(round_number)
         listed.attempt_votes[listed.attempt].update(listed.votes.items())
 
     def _record_sum(self, stored: Sum) -> None:
@@ -84,6 +84,7 @@ class LedgerChecker:
         if not 0 < added_count <= len(listed.unsummed):
             detail = f"{stored} does not extend {listed.stored} by listed batches"
             raise ViolationError("ledger_sum", detail)
+        listed.earlier_sums.append(listed.stored)
         listed.stored = stored
         listed.summed += listed.unsummed[:added_count]
         del listed.unsummed[:added_count]
@@ -92,11 +93,12 @@ class LedgerChecker:
 
     def _void_sum(self, round_number: int) -> None:
         listed = self.rounds[round_number]
-        if listed.stored is None or listed.stored == listed.sum_at_final:
-            raise ViolationError("ledger_sum", f"round {round_number} has no sum after its Final")
-        listed.stored = listed.sum_at_final
+        if listed.stored is None:
+            raise ViolationError("ledger_sum", f"round {round_number} has no sum to void")
+        listed.stored = listed.earlier_sums.pop()
         count = 0 if listed.stored is None else listed.stored.batch_count
-        listed.summed, listed.unsummed = listed.summed[:count], listed.summed[count:]
+        listed.unsummed[:0] = listed.summed[count:]
+        del listed.summed[count:]
 
     def _apply_abort(self, listed: ListedRound, decision: Decision, abort: Abort) -> None:
         listed.attempt += 1
@@ -106,7 +108,7 @@ class LedgerChecker:
             cells = self._chain.get_epoch(decision.height).layout.cells
             listed.released_cells.update((decision.height, index) for index in range(len(cells)))
         if abort.drops_sum:
-            listed.stored, listed.summed = None, []
+            listed.stored, listed.earlier_sums, listed.summed = None, [], []
 
     def _release_cells(self, listed: ListedRound, release: Release) -> None:
         cells = self._chain.get_epoch(release.height).layout.cells
@@ -176,4 +178,3 @@ class LedgerChecker:
             detail = f"no stored sum has the recovered votes of {decision}"
             raise ViolationError("ledger_recovery", detail)
         listed.released_cells.clear()
-        listed.sum_at_final = listed.stored

@@ -120,6 +120,8 @@ class History:
         self._continued_rounds = array("q")  # the round of each abort and checkpoint
         self._attempt_heights = array("q", [BOOTSTRAP_HEIGHT])  # and each height after an abort
         self._sum_heights: dict[int, int] = {}  # by retained round: of its last recorded sum
+        # By retained round: the heights after its `Final` that have recorded or voided a sum.
+        self._later_heights: dict[int, tuple[int, ...]] = {}
         self._get_final_ledger = lru_cache(maxsize=CACHED_LEDGER_COUNT)(self._compute_final_ledger)
         self._placement_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each placement
         self._reset_heights: dict[int, list[int]] = {}  # the values of `reset_height`, by round
@@ -219,7 +221,7 @@ class History:
         """Return that of the open round or a final one. An expired round's sum is left out."""
         if round_number == self._ledger.round_number:
             return self._ledger
-        return self._get_final_ledger(round_number, self._sum_heights.get(round_number, 0))
+        return self._get_final_ledger(round_number, self._later_heights.get(round_number, ()))
 
     def find_final_sum(self, round_number: int) -> Sum | None:
         """Return the stored tally of a final, retained round, once a decision has recorded it."""
@@ -229,12 +231,14 @@ class History:
         return None if ledger.batches else ledger.sum
 
     def get_sum_height(self, round_number: int) -> int:
-        """Return the height that has recorded the round's entry of `recorded_sums`, or 0."""
+        """Return a height by which the round's entry of `recorded_sums` was recorded, or 0."""
         return self._sum_heights.get(round_number, 0)
 
     def can_void_sum(self, round_number: int) -> bool:
-        """Return whether the sum follows the `Final`, whose tasks can then compute it again."""
-        return self.get_sum_height(round_number) > self.get_last_height(round_number)
+        """Return whether the round has a sum, whose votes no codec reset has made undecodable."""
+        is_final_sum = self.get_sum_height(round_number) > self.get_last_height(round_number)
+        has_reset = round_number in self._reset_heights
+        return round_number in self.recorded_sums and (is_final_sum or not has_reset)
 
     def list_unstored_rounds(self) -> list[int]:
         """Return the retained final rounds whose tally is not a recorded sum."""
@@ -329,9 +333,9 @@ class History:
         first_height = self.list_heights(round_number).start
         return self._snapshots.compute_ledger(round_number, first_height, height)
 
-    def _compute_final_ledger(self, round_number: int, sum_height: int) -> Ledger:
+    def _compute_final_ledger(self, round_number: int, later_heights: tuple[int, ...]) -> Ledger:
         last_height = self.get_last_height(round_number)
-        heights = [last_height, sum_height] if sum_height > last_height else [last_height]
+        heights = (last_height, *later_heights)
         ledger = self._compute_ledger(round_number, last_height)
         return reduce(apply_decision, map(self.get_decision, heights), ledger)
 
@@ -378,8 +382,12 @@ class History:
         if isinstance(decision.outcome, Abort):
             self._attempt_heights.append(decision.height + 1)
         self._sum_heights |= {item.round_number: decision.height for item in decision.stored}
+        for number in {*(item.round_number for item in decision.stored), *decision.voided_sums}:
+            if first_retained_round <= number < decision.round_number:
+                self._later_heights[number] = (*self._later_heights.get(number, ()), self.height)
         for number in range(first_retained_round - 1, self.first_retained_round):
             self._sum_heights.pop(number, None)
+            self._later_heights.pop(number, None)
         self._index_sums(decision)
         self._index_renewal(decision)
         if decision.resets_codec:
@@ -398,11 +406,13 @@ class History:
 
     def _index_sums(self, decision: Decision) -> None:
         sums = self.recorded_sums
-        for number in filter(self.can_void_sum, decision.voided_sums):
-            del sums[number], self._sum_heights[number]
-            if (earlier := self.get_ledger(number).sum) is not None:
-                sums[number], self._sum_heights[number] = earlier, self.get_last_height(number)
         sums |= {item.round_number: item for item in decision.stored}
+        for number in sums.keys() & self._sum_heights.keys() & set(decision.voided_sums):
+            height = min(self._sum_heights.pop(number), self.get_last_height(number))
+            if (earlier := self.get_ledger(number).sum) is None:
+                del sums[number]
+            else:
+                sums[number], self._sum_heights[number] = earlier, height
         if self._ledger.sum is None:  # an abort may have dropped it
             sums.pop(self._ledger.round_number, None)
         for number in [number for number in sums if number < self.first_retained_round]:

@@ -115,7 +115,8 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     demoted: PeerSet = NO_PEERS
     # Like `proposed_unix_ms`: when the previous round became final, if it needed confirmations.
     opened_unix_ms: Natural = 0
-    # From cluster version 8: final rounds whose last sum is lost, while some server has its votes.
+    # From cluster version 8: rounds whose last sum is lost, while some server has its votes.
+    # Only an `Abort` names the open round.
     voided_sums: tuple[Natural, ...] = ()
 
     @property

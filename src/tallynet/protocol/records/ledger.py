@@ -33,6 +33,7 @@ class Ledger:
     summed_batches: tuple[Batch, ...] = ()  # their votes are erased, and their vote ids stay
     released: Mapping[int, PeerSet] = field(default_factory=dict)  # cells by height, until `Final`
     abandoned: Mapping[int, PeerSet] = field(default_factory=dict)  # voters by released height
+    earlier_sums: tuple[Sum, ...] = field(default=(), compare=False)  # those that `sum` extends
 
     @property
     def summed_batch_count(self) -> int:
@@ -77,10 +78,14 @@ def compute_ledger(round_number: int, decisions: Iterable[Decision]) -> Ledger:
 
 
 def apply_decision(ledger: Ledger, decision: Decision) -> Ledger:
-    """A decision first records its sums, then releases cells, and then adds its batches."""
+    """A decision records its sums, releases cells, adds its batches, and then voids sums."""
     ledger = record_sums(ledger, decision.stored)
-    if decision.round_number != ledger.round_number:
-        return ledger
+    if decision.round_number == ledger.round_number:
+        ledger = _apply_outcome(ledger, decision)
+    return void_sum(ledger) if ledger.round_number in decision.voided_sums else ledger
+
+
+def _apply_outcome(ledger: Ledger, decision: Decision) -> Ledger:
     outcome = decision.outcome
     if isinstance(outcome, Final):
         ledger = add_batches(ledger, [build_final_batch(ledger, decision.height, outcome)])
@@ -134,9 +139,24 @@ def record_sum(ledger: Ledger, stored: Sum) -> Ledger:
     return replace(
         ledger,
         sum=stored,
+        earlier_sums=(*ledger.earlier_sums, *filter(None, [ledger.sum])),
         sum_checksum=checksum,
         batches=ledger.batches[added_count:],
         summed_batches=ledger.summed_batches + ledger.batches[:added_count],
+    )
+
+
+def void_sum(ledger: Ledger) -> Ledger:
+    """Return to the previous sum. The same voters stay listed."""
+    earlier = ledger.earlier_sums[-1] if ledger.earlier_sums else None
+    count = 0 if earlier is None else earlier.batch_count
+    return replace(
+        ledger,
+        sum=earlier,
+        earlier_sums=ledger.earlier_sums[:-1],
+        sum_checksum=combine_checksums(batch.checksum for batch in ledger.summed_batches[:count]),
+        batches=ledger.summed_batches[count:] + ledger.batches,
+        summed_batches=ledger.summed_batches[:count],
     )
 
 
@@ -164,6 +184,7 @@ def release_votes(ledger: Ledger, height: int, abort: Abort) -> Ledger:
             emptied,
             voters=voters,
             sum=ledger.sum,
+            earlier_sums=ledger.earlier_sums,
             sum_checksum=ledger.sum_checksum,
             summed_batches=ledger.summed_batches,
         )

@@ -30,7 +30,7 @@ class SumRestorer:
         self._timing = environment.identity.timing
         self._history = history
         self._blobs = blobs
-        self._lost: dict[int, int] = {}  # by round: the height of its last report
+        self._lost: set[int] = set()  # the rounds of the reports at this height
         self._found: dict[int, tuple[Sum, float]] = {}  # by round, with the time of its report
         self._needed: set[int] = set()  # the rounds of `_found` whose votes are lost
         self._failure_times: dict[int, float] = {}  # by round of `_found`
@@ -38,10 +38,13 @@ class SumRestorer:
 
     @property
     def voided_rounds(self) -> tuple[int, ...]:
-        """Those for this height's decision."""
-        return tuple(
-            sorted(n for n, height in self._lost.items() if height == self._history.height)
-        )
+        """The final rounds whose sums this height's decision voids."""
+        return tuple(sorted(n for n in self._lost if n <= self._history.last_final_round))
+
+    @property
+    def can_void_open_sum(self) -> bool:
+        """Whether an abort need not drop that sum, since some server has its votes."""
+        return self._history.epoch.round_number in self._lost
 
     @property
     def has_work(self) -> bool:
@@ -49,17 +52,18 @@ class SumRestorer:
 
     def handle_report(self, sender: int, report: SumReport) -> None:
         history, number = self._history, report.stored.round_number
-        if not history.first_retained_round <= number <= history.last_final_round:
+        if not history.first_retained_round <= number <= history.epoch.round_number:
             return
-        if not report.is_lost and history.get_ledger(number).can_record(report.stored):
+        ledger = history.get_ledger(number)
+        if not report.is_lost and ledger.is_final and ledger.can_record(report.stored):
             self._found[number] = (report.stored, self._clock.now)
         elif report.is_lost and report.height == history.height and history.can_void_sum(number):
-            self._lost[number] = history.height
+            self._lost.add(number)
         self._clock.schedule_check(self._clock.now)
 
     def handle_new_height(self) -> None:
         rounds = set(self._history.list_unstored_rounds() if self._found else ())
-        self._lost, self._needed = {}, self._needed & rounds
+        self._lost, self._needed = set(), self._needed & rounds
         self._found = {n: item for n, item in self._found.items() if n in rounds}
         self._failure_times = {n: time for n, time in self._failure_times.items() if n in rounds}
         if self._restoration and self._restoration.stored.round_number not in rounds:
