@@ -37,5 +37,8 @@ The bytes were counted for a ticket of the simulator. The effect on a gateway's 
 The setting is off until an order, which `cluster upgrade` never implies. That order could stop the network for good: phones that cannot read cannot vote, and only a `Final` applies the next order.
 So it is refused unless the last round had a quorum without those phones.
 
+The first version enforced the setting as soon as the `Final` that applies it was decided. A trial on real processes, from servers and phones of 0.3.0 through the upgrade and the order, showed that
+the old phones then could not confirm the round in which they had just voted. It now holds once that round is final.
+
 Gateways learn who signs from the reads themselves, and send their sets to each other once a round, only while unsigned reads are allowed. A restart or a lost message can only make the count too low.
 The alternative was to collect the sets in the proposer's polls and judge the order in the `Final`, as for a task's readiness. That puts a set of the fleet's size on the closing path of a round, for an order that is given once.

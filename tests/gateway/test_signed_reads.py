@@ -118,7 +118,7 @@ def test_order_needs_a_quorum_of_phones_that_sign():
 
     record_order(fleet.simulation, **ORDER)
     assert read_state(fleet, fleet.phones[-1]).code == "200"
-    fleet.run_round(3, fleet.phones[:10])
+    fleet.run_round(3)
     assert read_state(fleet, fleet.phones[-1]).code == "signature_required"
 
 

@@ -29,7 +29,10 @@ class ReadAccess:
 
     @property
     def is_required(self) -> bool:
-        return bool(self._history.epoch.settings.requires_signed_reads)
+        """The round that applies the order is still confirmed by all phones."""
+        current = self._history.get_settings(self._view.get_status().last_final_round + 1)
+        newest = self._history.epoch.settings
+        return bool(current.requires_signed_reads and newest.requires_signed_reads)
 
     def explain_order_refusal(self) -> str:
         """Return why an order must not require signed reads yet, or "".
@@ -87,7 +90,7 @@ class ReadAccess:
 
     def _verify_authorization(self, authorization: str) -> int:
         if not authorization:
-            message = "this network serves only signed reads; update the application"
+            message = "this network needs an Authorization header, which phones of 0.3.0 lack"
             raise RefusalError("signature_required", message)
         signed, view = decode_authorization(authorization), self._view
         access = Access.decode_record(signed.statement)
