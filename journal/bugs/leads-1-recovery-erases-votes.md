@@ -18,7 +18,8 @@ the sum, and the round is folded again. See [the decision](../decisions/sums-aft
 
 ## Cost
 
-Three message types and a field of `Decision`, in cluster version 8; until `cluster upgrade`, a network keeps this bug. An
+Three message types and a field of `Decision`, in cluster version 8; until `cluster upgrade`, a keeper keeps its votes while it lacks its
+share, and the tally is unreadable. An
 ordinary round sends none of them. A restarted server erases only once a quorum has confirmed its chain.
 
 ## Test

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from tallynet.phone.state import PhoneState
 from tallynet.protocol.chain.vote_ids import read_vote_ids
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table, WriteBatch
@@ -245,9 +246,19 @@ def test_loss_of_many_blobs_is_missing_until_all_are_fetched(is_listed, monkeypa
     assert all(map(storage.read_row, keys))
 
 
-@pytest.mark.parametrize("server_count", [1, 2])
-def test_phones_repeat_the_confirmations_that_all_servers_have_lost(server_count):
+OLD_PHONES = pytest.mark.xfail(strict=True, reason="operator-3: 0.3.0 ignores renewal_height")
+
+
+@pytest.mark.parametrize(
+    ("server_count", "has_old_phones"),
+    [(1, False), (2, False), pytest.param(2, True, marks=OLD_PHONES)],
+)
+def test_phones_repeat_the_confirmations_that_all_servers_have_lost(
+    server_count, has_old_phones, monkeypatch
+):
     """operator-3. The outbound-only peers keep the quorum, so no recovery tells the phones."""
+    if has_old_phones:
+        monkeypatch.setattr(PhoneState, "may_have_lost_confirmation", lambda *_: False)
     simulation, servers, phones = start_fleet(
         server_count, 11, 5 - server_count, straggler_timeout_seconds=2.0
     )

@@ -1,5 +1,7 @@
 """A restore from backups of different ages keeps each tally that the disks can still yield."""
 
+from functools import partial
+
 import pytest
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
@@ -9,7 +11,7 @@ from tallynet.protocol.records.blob import BLOB_HASH_BYTES, WHOLE, hash_blob
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
-from tallynet.simulation.scenario import build_member
+from tallynet.simulation.scenario import build_genesis, build_member
 from tests.simulation.lost_rounds import poll_tally
 from tests.simulation.support import (
     FIXED_RATES,
@@ -18,6 +20,7 @@ from tests.simulation.support import (
     count_sent_messages,
     deliver_message,
     read_tally,
+    record_order,
     request_checkpoint,
     run_round,
     start_network,
@@ -283,3 +286,25 @@ def test_open_round_counts_the_votes_of_older_backups_in_place_of_its_lost_sum(h
     simulation, voters = restore_older_backups_of_a_folded_round(has_earlier_sum, is_final=False)
     submit_votes(simulation, [0, 7])
     assert set(voters) <= set(simulation.wait_for_round(1, 1500).counted)
+
+
+def test_keepers_of_cluster_version_7_keep_the_votes_until_the_upgrade(monkeypatch):
+    build_old_genesis = partial(build_genesis, cluster_version=7)
+    monkeypatch.setattr("tests.simulation.support.build_genesis", build_old_genesis)
+    simulation = start_network(8, FIXED_RATES, straggler_timeout_seconds=20)
+    servers, counts = list(range(8)), count_sent_messages(simulation)
+    admit_votes(simulation, servers[1:])
+    simulation.scheduler.advance_time(3)
+    backups = back_up_servers(simulation, servers[1:])
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    wait_for_sum(simulation)
+    restore_servers(simulation, servers, backups | back_up_servers(simulation, [0]))
+    simulation.scheduler.advance_time(60)
+    assert not (counts[BlobInventoryRequest] or counts[SumReport])
+
+    record_order(simulation, cluster_version=8)
+    while simulation.chain.epoch.settings.cluster_version < 8:
+        run_round(simulation, servers)
+    simulation.scheduler.advance_time(30)
+
+    check_tally_is_stored(simulation, servers)

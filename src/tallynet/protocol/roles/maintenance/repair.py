@@ -56,7 +56,9 @@ class Repair:
         )
         self._sum_repair = SumRepair(environment, disk, history, blobs)
         reporter = SumReporter(environment, detector, history)
-        self.sum_checks = SumChecks(environment, detector, history, freshness, blobs, reporter)
+        self.sum_checks = SumChecks(
+            environment, detector, history, freshness, blobs, reporter, self._sum_repair.has_share
+        )
         self.sum_eraser = SumEraser(
             environment.clock, disk, history, blobs, self.sum_checks.may_erase_inputs
         )

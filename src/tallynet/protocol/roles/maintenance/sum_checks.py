@@ -7,7 +7,7 @@ See journal/decisions/sums-after-restores.md.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -60,6 +60,7 @@ class SumChecks:
         freshness: Freshness,
         blobs: BlobService,
         reporter: SumReporter,
+        has_share: Callable[[int], bool],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -70,6 +71,7 @@ class SumChecks:
         self._freshness = freshness
         self._blobs = blobs
         self._reporter = reporter
+        self._has_share = has_share
         self._checks: dict[int, tuple[Sum, _Check]] = {}  # by round
         self._request_times: dict[int, float] = {}  # by round of which some server keeps votes
 
@@ -79,14 +81,17 @@ class SumChecks:
         It is a poll, which the caller repeats in its checks until it succeeds.
         """
         history, stored = self._history, self._history.recorded_sums.get(round_number)
-        is_upgraded = history.epoch.settings.cluster_version >= VERSION_8
-        if stored is None or not (is_upgraded and history.epoch.is_server(self._index)):
+        if stored is None or not history.epoch.is_server(self._index):
             return True
         if not self._freshness.has_newest_decision:  # a recovery may follow
             return False
         height = history.get_sum_height(round_number)
         is_restored = self._freshness.get_acceptor_status(height) is AcceptorStatus.WIPED
-        return not (is_restored or height < history.recovery_height) or self._check_sum(stored)
+        if not (is_restored or height < history.recovery_height):
+            return True
+        if history.epoch.settings.cluster_version < VERSION_8:  # it has no inventories
+            return self._has_share(round_number)
+        return self._check_sum(stored)
 
     def find_refoldable_rounds(self) -> set[int]:
         """Return the rounds whose sum some server will have voided if it is lost."""
