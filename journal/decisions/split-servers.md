@@ -13,3 +13,5 @@ Rejected: never aborting from a minority of the servers, which stalls a round wh
 ignoring a minority's own votes for the timeout, which delayed by 16 minutes the rounds whose quorum needs them.
 
 Test: `test_voting_server_that_reaches_only_phones_drops_votes_only_with_a_recorded_abort` in `tests/simulation/test_outages.py`.
+
+Superseded by [the holder tunnel](holder-tunnel.md).

@@ -64,7 +64,8 @@ TYPES_BY_ROLES = [
         "PhoneAdmitRequest PhoneUploadRequest PhoneUpload PhoneAdmissions"
         " SignatureRequest SignatureReply PhoneVectorRequest PhoneVectorReply SigningPhones",
     ),
-    (REGISTERED, "ChunkRequest"),
+    (REGISTERED, "ChunkRequest SealedMessage"),
+    (SERVERS, "InventoryRequest InventoryReply"),
     (CELL, "AdmitRequest Upload UploadBase"),
     (
         HOLDERS,

@@ -78,6 +78,7 @@ class MutatingNetwork:
             seed,
             self.now,
             timing,
+            derive_tunnel_key=lambda _: bytes(64),
         )
 
     def apply_effects(self, index):

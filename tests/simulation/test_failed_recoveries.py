@@ -2,6 +2,7 @@
 
 from tallynet.protocol.chain.released_votes import MAX_RECOVERY_COUNT
 from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.inventory import SealedMessage
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
 from tests.simulation.support import (
     PROMPT_CHANGES,
@@ -31,7 +32,7 @@ def fail_recovery(simulation, holder, voter):
     """`holder` answers the poll, and stops before it has supplied a fragment."""
     chain, count = simulation.chain, list_recovered_voters(simulation).count(voter)
     attempt = chain.epoch.attempt
-    simulation.network.lost_types = {FragmentsReply, TaskResult}
+    simulation.network.lost_types = {FragmentsReply, TaskResult, SealedMessage}
     simulation.start_peers([holder])
     simulation.wait_until(
         lambda: list_recovered_voters(simulation).count(voter) > count,

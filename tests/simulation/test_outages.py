@@ -214,10 +214,11 @@ def test_server_that_reaches_only_phones_drops_no_acknowledged_vote(holders, is_
     assert set(voters) <= run_round(simulation, [*holders, *phones]).counted.keys()
 
 
-def test_voting_server_that_reaches_only_phones_drops_votes_only_with_a_recorded_abort():
-    simulation, phones, _ = split_servers_after_offline_votes([0, 1], is_voting=True)
+def test_voting_server_that_reaches_only_phones_counts_the_votes_of_the_others():
+    """history-6"""
+    simulation, phones, voters = split_servers_after_offline_votes([0, 1], is_voting=True)
 
-    assert set(phones) <= run_round(simulation, [0, 1, *phones]).counted.keys()
+    assert {*phones, *voters} <= run_round(simulation, [0, 1, *phones]).counted.keys()
     record = simulation.nodes[phones[0]].process.peer.requests.get_record(2)
     assert 1 in [attempt.attempt for attempt in record.aborted_attempts]
 

@@ -10,6 +10,7 @@ from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.messages.cell_log import CellClosed, CellRequest
 from tallynet.protocol.messages.dispersal import AdmitRequest, Receipts, StoreFragments
 from tallynet.protocol.messages.gateway import PhoneAdmitRequest
+from tallynet.protocol.messages.inventory import SealedMessage
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
@@ -104,9 +105,21 @@ def release_votes_behind_a_relay():
     return simulation, cell, voters, others
 
 
-def test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together():
+def test_votes_of_a_holder_that_only_the_polls_reach_are_counted():
+    """hang-702"""
+    simulation, _, voters, others = release_votes_behind_a_relay()
+    simulation.scheduler.advance_time(30)
+
+    submit_votes(simulation, others)
+
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() >= {*others, *voters}
+    assert len(voters) > 3 and len(list_abort_reasons(simulation)) <= 2
+
+
+def test_votes_of_a_holder_that_no_executor_reaches_are_abandoned_together():
     """hang-702. Each vote took an abort of its own, and each abort doubles the tally's timeout."""
     simulation, _, voters, others = release_votes_behind_a_relay()
+    simulation.network.lost_types = {SealedMessage}
     simulation.scheduler.advance_time(30)
 
     submit_votes(simulation, others)
@@ -118,9 +131,6 @@ def test_votes_of_a_holder_that_only_the_polls_reach_are_abandoned_together():
     assert [set(release.abandoned) for release in releases if release.abandoned] == [voters]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hang-702: it waits for the tally's timeout"
-)
 def test_round_does_not_wait_for_a_recovered_vote_that_only_the_polls_reach():
     simulation, cell, _, others = release_votes_behind_a_relay()
     for holder in cell.holders[1:]:
@@ -481,12 +491,30 @@ def test_lost_cell_of_an_earlier_batch_costs_only_its_own_votes():
     assert set(phones) - set(ledger.voters) == set(phones) & set(cell.voters)
 
 
-def test_recovered_votes_are_in_no_final_until_most_servers_have_stored_them():
+def recover_without_most_servers(silent_voter_count=0):
     simulation, servers, (voter,) = start_fleet(5, 1, outbound_only_count=7)
     admit_votes(simulation, [voter])
     simulation.stop_peers([voter, *servers[2:]])
-    submit_votes(simulation, [*servers[:2], *range(5, voter)])
-    simulation.scheduler.advance_time(600)
+    submit_votes(simulation, [*servers[:2], *range(5, voter - silent_voter_count)])
+    return simulation, servers, voter
+
+
+def test_round_gives_up_a_recovered_vote_that_no_majority_of_the_servers_stores_in_time():
+    """known D6"""
+    simulation, _, voter = recover_without_most_servers()
+
+    final_round = simulation.wait_for_round(1, PROMPT_CHANGES.tally_timeout_seconds + 60)
+
+    assert voter not in final_round.counted and len(list_abort_reasons(simulation)) == 2
+
+
+@pytest.mark.parametrize(("silent_voter_count", "seconds"), [(0, 290), (2, 600)])
+def test_recovered_votes_are_in_no_final_until_most_servers_have_stored_them(
+    silent_voter_count, seconds
+):
+    """With two silent voters, the quorum needs the recovered vote."""
+    simulation, servers, voter = recover_without_most_servers(silent_voter_count)
+    simulation.scheduler.advance_time(seconds)
     assert (simulation.last_final_round, len(list_abort_reasons(simulation))) == (0, 1)
     assert "majority of the servers" in get_status(simulation, 0).progress.reason
     assert get_status(simulation, 0).cause == "no_storage_quorum"

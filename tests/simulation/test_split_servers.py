@@ -1,4 +1,4 @@
-"""Old holders that no other server reaches count as down, and supply their votes after a heal."""
+"""Old holders that no other server reaches supply their votes through other peers."""
 
 import pytest
 
@@ -246,11 +246,14 @@ def start_behind_slow_phone(uplink_kbps, holder, phone_count):
 @pytest.mark.parametrize(
     ("uplink_kbps", "holder", "phone_count"), [(32, 4, 6), (64, 4, 6), (32, 8, 11)]
 )
-def test_round_waits_for_no_vote_behind_a_slow_phone(uplink_kbps, holder, phone_count):
-    simulation, phone, _ = start_behind_slow_phone(uplink_kbps, holder, phone_count)
+def test_votes_behind_a_slow_phone_are_counted(uplink_kbps, holder, phone_count):
+    simulation, phone, voters = start_behind_slow_phone(uplink_kbps, holder, phone_count)
 
-    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() >= {*range(holder), phone}
-    assert simulation.network.transports[phone].link.sent_bytes < compute_packed_size(50_000, 15)
+    vote_bytes = len(voters) * compute_packed_size(50_000, 15)
+    timeout = TIMEOUT_SECONDS + vote_bytes / (125 * uplink_kbps)
+
+    assert simulation.wait_for_round(1, timeout).counted.keys() >= {*range(holder), phone, *voters}
+    assert simulation.network.transports[phone].link.sent_bytes < 3 * vote_bytes  # two executors
 
 
 @pytest.mark.parametrize(

@@ -55,6 +55,7 @@ from tallynet.protocol.messages.history import (
     ConfirmationRequest,
     FreshnessRequest,
 )
+from tallynet.protocol.messages.inventory import InventoryReply, InventoryRequest
 from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.monitoring import (
     AttendanceReply,
@@ -82,6 +83,7 @@ from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.maintenance.confirmation_exchange import ConfirmationExchange
 from tallynet.protocol.roles.maintenance.proposer_query import ProposerQuery
+from tallynet.protocol.roles.proposer.missed_inventories import MissedInventories
 from tallynet.protocol.roles.proposer.proposer import Proposer
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
@@ -225,6 +227,7 @@ class Attempt:
             is_restarted=freshness.get_acceptor_status(BOOTSTRAP_HEIGHT + 1)
             is not AcceptorStatus.FRESH,
         )
+        missed_inventories = MissedInventories(environment, services.tunnel, height)
         self._proposer: Proposer = Proposer(
             environment,
             detector,
@@ -240,6 +243,7 @@ class Attempt:
             PendingChanges(environment, history, released),
             ReturnedServers(environment, history),
             services.folds,
+            missed_inventories,
             compute_tally_timeout(environment.identity.timing, history),
         )
         self.attendance = ProposerQuery[AttendanceReply](
@@ -333,6 +337,8 @@ class Attempt:
             ChangeRequest: verifier.guard_handler(
                 report_routing.route_changes, lambda request: verifier.list_claims([request])
             ),
+            InventoryRequest: self._handle_inventory_request,
+            InventoryReply: missed_inventories.handle_reply,
             RelayRequest: self.relay.handle_request,
             RelayChunk: self.relay.handle_chunk,
             RelayReply: self.relay.handle_reply,
@@ -433,6 +439,11 @@ class Attempt:
             self._denials.call_after_sync(lambda: send_message(gateway, reply))
         else:
             self._disperser.handle_phone_upload(gateway, upload)
+
+    def _handle_inventory_request(self, sender: int, request: InventoryRequest) -> None:
+        window = self._services.inventory.build_window(request.start_voter)
+        reply = InventoryReply(request.height, request.start_voter, window)
+        self._services.environment.outbox.send_message(sender, reply)
 
     def _build_evidence(self, inventory_start: int) -> HandoverEvidence:
         return self._handover.build_evidence(inventory_start)

@@ -20,6 +20,7 @@ from tallynet.protocol.messages import (
     election,
     gateway,
     history,
+    inventory,
     links,
     membership,
     monitoring,
@@ -331,6 +332,9 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     history.ConfirmationRequest: Sender.is_server_or_confirming_peer,
     history.ConfirmationReply: Sender.is_server_or_confirming_peer,
     # Votes and tallies.
+    inventory.SealedMessage: Sender.is_registered,
+    inventory.InventoryRequest: Sender.is_server,
+    inventory.InventoryReply: Sender.is_server,
     blobs.StoreBlob: Sender.is_server,
     blobs.BlobReceipt: Sender.is_server,
     blobs.BlobRequest: Sender.is_keeper_or_reader,

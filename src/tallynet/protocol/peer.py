@@ -6,6 +6,7 @@ The driver reports events through the `handle_` methods, then calls `collect_eff
 
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -20,6 +21,7 @@ from tallynet.protocol.chain.abandoned_rows import discard_mixed_rows
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History, compute_chain_tag
+from tallynet.protocol.chain.holder_tunnel import HolderTunnel
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.peer_versions import PeerVersions
 from tallynet.protocol.chain.transfer_gate import TransferGate
@@ -48,6 +50,7 @@ from tallynet.protocol.messages.history import (
     HistoryRequest,
     LabelsRequest,
 )
+from tallynet.protocol.messages.inventory import SealedMessage
 from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.membership import JoinRequest
 from tallynet.protocol.messages.monitoring import (
@@ -99,6 +102,7 @@ class Peer:
         contacts: Sequence[int] = (),
         origin: DiskOrigin = DiskOrigin.UNVERIFIED,
         *,
+        derive_tunnel_key: Callable[[Member], bytes],
         gateway_key: SigningKey | None = None,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock.
@@ -138,7 +142,10 @@ class Peer:
         )
         self._labels = LabelStore(environment, detector, disk, history)
         gate = TransferGate(environment, history, lambda: self._attempt)
-        self._blobs = BlobService(environment, detector, disk, history, gate)
+        self._tunnel = tunnel = HolderTunnel(
+            environment, detector, random, history, derive_tunnel_key
+        )
+        self._blobs = BlobService(environment, detector, disk, history, gate, tunnel)
         self._height_states = HeightStates(
             environment,
             detector,
@@ -147,6 +154,7 @@ class Peer:
             history,
             self._labels.fetch_codec,
             self._blobs,
+            tunnel,
         )
         self._folds = FoldDriver(
             environment,
@@ -255,6 +263,7 @@ class Peer:
             self._forwarder,
             listed_vote,
             InventoryReporter(disk, random, history),
+            tunnel,
             self.versions,
             self.task_files.readiness,
             self._meter.get_measured_uplink,
@@ -274,7 +283,10 @@ class Peer:
             if self.gateway
             else build_plain_handlers(environment, history, self._height_states)
         )
-        vote_id_handlers: Handlers = {VoteIdsReply: listed_vote.sent_vectors.handle_reply}
+        other_handlers: Handlers = {
+            VoteIdsReply: listed_vote.sent_vectors.handle_reply,
+            SealedMessage: partial(tunnel.handle_message, self._dispatch_tunneled_message),
+        }
         self._inbox = Inbox(
             services,
             self._sequence,
@@ -285,7 +297,7 @@ class Peer:
             self._membership,
             self._meter,
             self._height_states.handle_message,
-            gateway_handlers | self._blobs.handlers | self.task_files.handlers | vote_id_handlers,
+            gateway_handlers | self._blobs.handlers | self.task_files.handlers | other_handlers,
             self.gateway.polls if self.gateway else None,
         )
         self._dispatcher = self._inbox.dispatcher
@@ -471,7 +483,8 @@ class Peer:
         if (batch := self._disk.take_batch()) is not None:
             self._write_time = self._clock.now
         effects = self._outbox.take_effects(batch, self._clock.deadline)
-        effects.messages = [(peer, self.tag_message(item)) for peer, item in effects.messages]
+        messages = self._tunnel.route_replies(effects.messages)
+        effects.messages = [(peer, self.tag_message(item)) for peer, item in messages]
         return effects
 
     def call_after_sync(self, callback: Callable[[], None]) -> None:
@@ -562,6 +575,9 @@ class Peer:
     @property
     def _is_write_stalled(self) -> bool:
         return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
+
+    def _dispatch_tunneled_message(self, source: int, message: Message) -> None:
+        self._dispatcher.dispatch_stored_message(source, message)
 
     def _get_history_source(self) -> int | None:
         """Return the peer whose later decisions this one is fetching, or has yet to fetch."""

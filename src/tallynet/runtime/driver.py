@@ -38,6 +38,7 @@ from tallynet.runtime.gateway.admission import Admission
 from tallynet.runtime.gateway.shared_port import SharedPort
 from tallynet.runtime.guarded_requests import GuardedRequests
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
+from tallynet.runtime.keys import derive_tunnel_key
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.pace import COMPARED_ROUND_COUNT, PaceMonitor
@@ -86,6 +87,7 @@ class Driver(PeerDriver):
             retained_label_count=directory.config.retained_label_rounds,
             contacts=[contact.index for contact in directory.contacts],
             origin=storage.origin,
+            derive_tunnel_key=partial(derive_tunnel_key, directory.private_key),
             gateway_key=derive_signing_key(directory.private_key) if directory.gateway else None,
         )
         super().__init__(peer)

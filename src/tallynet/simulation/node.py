@@ -6,6 +6,7 @@ from functools import partial
 from random import Random
 from typing import Any, TypeVar, cast
 
+from tallynet.protocol.chain.holder_tunnel import TUNNEL_KEY_BYTES
 from tallynet.protocol.driver import PeerDriver
 from tallynet.protocol.environment.disk import build_initial_batch
 from tallynet.protocol.environment.disk_record import DiskOrigin
@@ -160,6 +161,9 @@ class Process(PeerDriver):
                 scenario.timing,
                 contacts=list(self._contacts),
                 origin=self.origin,
+                derive_tunnel_key=lambda other: (self.index ^ other.index).to_bytes(
+                    TUNNEL_KEY_BYTES
+                ),
                 gateway_key=derive_simulated_key(self.index) if is_gateway else None,
             )
         )

@@ -34,6 +34,11 @@ class Custody:
         heights = (batch.height for batch in (*ledger.batches, *ledger.summed_batches))
         return self.is_final or epoch.height in heights
 
+    @property
+    def is_released(self) -> bool:
+        """Whether an abort of the open round has released a cell of this height."""
+        return self._epoch.height in self._history.epoch.ledger.released
+
     def read_batch(self) -> Batch | None:
         """Return the closed sets that the height's decision has listed, if it is decided."""
         if self._epoch.height == self._history.height:
@@ -48,9 +53,10 @@ class Custody:
 
     def has_exhausted_recoveries(self, voter: int) -> bool:
         """Return whether the open round has recovered the vote `MAX_RECOVERY_COUNT` times."""
-        history, height = self._history, self._epoch.height
-        is_released = height in history.epoch.ledger.released
-        return is_released and len(list_recoveries(history, height, voter)) >= MAX_RECOVERY_COUNT
+        recoveries = (
+            list_recoveries(self._history, self._epoch.height, voter) if self.is_released else []
+        )
+        return len(recoveries) >= MAX_RECOVERY_COUNT
 
     def iterate_successors(self, cell: Cell, first_index: int = 0) -> Iterator[int]:
         """Yield some repairers for each absent holder, starting with the fragment `first_index`.

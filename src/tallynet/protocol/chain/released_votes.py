@@ -46,6 +46,13 @@ class ReleasedVotes:
         """Return whether `peer` belongs to a released cell, and so can have a vote of it."""
         return peer in self._holders
 
+    def select_awaited_holders(self, silent: PeerSet, inventory: Inventory) -> PeerSet:
+        """Return the holders among `silent`, if the others may lack an acknowledged vote."""
+        self._examine_inventory(inventory)
+        if self.has_silent_cell(silent):
+            return self._holders & silent
+        return self._incomplete_holders & silent
+
     def find_recoverable_voters(self, inventory: Inventory) -> PeerSet:
         self._examine_inventory(inventory)
         return self._recoverable_voters

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from random import Random
 
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.holder_tunnel import HolderTunnel
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.peer_versions import PeerVersions
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
@@ -43,6 +44,7 @@ class PeerServices:
     forwarder: FreshnessForwarder
     listed_vote: ListedVote
     inventory: InventoryReporter
+    tunnel: HolderTunnel
     versions: PeerVersions
     task_readiness: TaskReadiness
     get_measured_uplink: Callable[[], int]

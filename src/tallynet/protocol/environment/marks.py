@@ -57,6 +57,7 @@ class Mark(enum.Enum):
     TASK_SUBSTITUTED = enum.auto()
     VOTE_REBUILT = enum.auto()
     VOTE_BATCH_REBUILT = enum.auto()
+    REQUEST_TUNNELED = enum.auto()
     RESTORE_REFUSED = enum.auto()
     TASK_REFUSED = enum.auto()
     VOTE_LOST = enum.auto()

@@ -15,7 +15,7 @@ from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.loss_reports import Loss, LossKind
 from tallynet.protocol.roles.proposer.releases import LossVerdict, plan_releases
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
-from tallynet.protocol.roles.proposer.supervisor import Supervisor
+from tallynet.protocol.roles.proposer.supervisor import Phase, Supervisor
 from tallynet.protocol.services.membership.removal_policy import FleetState
 
 MAX_TIMEOUT_DOUBLING_COUNT = 5
@@ -83,11 +83,15 @@ class AbortPolicy:
         if self._can_replace_recovery(fleet.reachable):
             reason = "too few servers are reachable to store recovered votes, whose voters run"
             return Abort(reason, AbortCause.UNSTORED_RECOVERY)
+        if self._is_storage_overdue(fleet.reachable):
+            reason = "too few servers have been reachable to store recovered votes"
+            return Abort(reason, AbortCause.UNSTORED_RECOVERY)
         return self._supervisor.find_abort_cause()
 
     def confirm_abort(self, abort: Abort, fleet: FleetState) -> None:
         """Close the cells that can close, once the cause that `abort` names has lasted."""
         timeout = self._timing.abort_timeout_seconds
+        is_overdue = self._is_storage_overdue(fleet.reachable)
         is_split = self._is_absent and fleet.evidence.has_present_parent
         if is_split and (abort.cause is AbortCause.BLOCKED_CELL or abort.cause in _LOSS_KINDS):
             timeout = self._compute_split_timeout()
@@ -96,7 +100,7 @@ class AbortPolicy:
         # A cell's report lags behind a heal, but then some leader reports returned voters.
         elif abort.cause is AbortCause.BLOCKED_CELL and not self._supervisor.returned_count:
             timeout /= 2
-        elif abort.cause is AbortCause.UNSTORED_RECOVERY:
+        elif abort.cause is AbortCause.UNSTORED_RECOVERY and not is_overdue:
             timeout = self._timing.failover_timeout_seconds
         elif abort.cause is AbortCause.LOST_LABELS:  # each running phone has connected by then
             timeout = 2 * self._timing.heartbeat_interval_seconds
@@ -110,7 +114,7 @@ class AbortPolicy:
             losses, is_timeout = self._supervisor.losses, abort.cause is AbortCause.TALLY_TIMEOUT
             list_losses = losses.list_losses if is_timeout else losses.list_proven_losses
             self._confirmed, self._losses = abort, list_losses(LossKind.VOTES)
-            self._verdict = LossVerdict(fleet.reachable, self._compute_expiry_age())
+            self._verdict = LossVerdict(losses.reachable, self._compute_expiry_age(), is_overdue)
             self._supervisor.begin_checkpoint()
 
     def build_abort(self, ledger: Ledger, reachable: PeerSet) -> Abort | None:
@@ -129,6 +133,21 @@ class AbortPolicy:
         if not self._supervisor.has_enough_votes:
             return -math.inf
         return self._supervisor.quorum_age_seconds - self._timing.tally_timeout_seconds
+
+    def _is_storage_overdue(self, reachable: PeerSet) -> bool:
+        """Return whether a round that needs no recovered vote has waited a tally timeout for it."""
+        epoch, supervisor = self._epoch, self._supervisor
+        deadline = supervisor.start_times[Phase.TALLYING] + self._timing.tally_timeout_seconds
+        if not (epoch.ledger.has_recovered_batch and self._clock.now > deadline):
+            return False
+        voters = supervisor.admitted
+        for batch in epoch.ledger.recovered_batches:
+            voters -= batch.voters - reachable  # a running voter sends its vote again
+        return (
+            supervisor.awaits_storage
+            and not has_server_majority(self._history, reachable)
+            and not epoch.registry.find_shortfall(voters, epoch.settings)
+        )
 
     def _can_replace_recovery(self, reachable: PeerSet) -> bool:
         """Return whether the round waits only to store votes that their voters can send again.

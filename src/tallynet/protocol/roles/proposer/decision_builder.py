@@ -29,6 +29,7 @@ from tallynet.protocol.roles.proposer.checkpoint_policy import CheckpointPolicy
 from tallynet.protocol.roles.proposer.fold_policy import FoldPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.inventory_scan import InventoryScan
+from tallynet.protocol.roles.proposer.missed_inventories import MissedInventories
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
@@ -54,6 +55,7 @@ class DecisionBuilder:
         fold_policy: FoldPolicy,
         prover: FreshnessProver,
         polls: StablePolls,
+        missed_inventories: MissedInventories,
     ) -> None:
         self._clock = environment.clock
         self._index = environment.identity.index
@@ -74,6 +76,7 @@ class DecisionBuilder:
             environment, epoch, supervisor, changes, prover, returned, folds, fold_policy, polls
         )
         self._scan = InventoryScan()
+        self._missed_inventories = missed_inventories
         self.task_switch = TaskSwitch(environment, history)
         self.versions = VersionPolls(environment, history, supervisor, self.task_switch)
         self._start_time = self._clock.now
@@ -91,16 +94,15 @@ class DecisionBuilder:
         """Return `prepare` with the questions of this poll."""
         self.is_poll_complete = False
         self.versions.handle_poll_start()
-        return replace(
-            prepare,
-            confirmed=self._prover.handle_poll_start(),
-            inventory_start=self._scan.start_poll(self._clock.now),
-        )
+        self._missed_inventories.start_poll(start_voter := self._scan.start_poll(self._clock.now))
+        confirmed = self._prover.handle_poll_start()
+        return replace(prepare, confirmed=confirmed, inventory_start=start_voter)
 
     def set_evidence(self, evidence: HandoverEvidence) -> None:
         """A duplicate stays one, also while its reporter has not answered the newest poll."""
         duplicates = HandoverEvidence(duplicate_indices=self._evidence.duplicate_indices)
-        self._evidence = evidence | duplicates
+        window = self._missed_inventories.extend_window(evidence.window)
+        self._evidence = replace(evidence | duplicates, window=window)
         self.task_switch.add_evidence(evidence.task)
 
     def handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
@@ -108,8 +110,12 @@ class DecisionBuilder:
         if is_complete:
             self._silent = self._epoch.registry.acceptors - responders.members
             self.versions.handle_complete_poll(responders.members, self._evidence.versions)
-            self._supervisor.losses.record_complete_poll(responders.members)
             self._scan.handle_complete_poll(self._evidence.window, self._has_recoverable_votes())
+            holders = self._released.select_awaited_holders(self._silent, self._evidence.inventory)
+            if self._missed_inventories.request_windows(holders):
+                self._scan.repeat_window()
+            tunneled = self._missed_inventories.tunneled_holders
+            self._supervisor.losses.record_complete_poll(responders.members, tunneled)
         self._returned.handle_poll_quorum(responders, self._evidence.degraded, is_complete)
         self._prover.handle_poll_quorum(responders, is_complete, self._evidence.has_confirmations)
 

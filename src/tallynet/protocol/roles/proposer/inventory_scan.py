@@ -28,6 +28,10 @@ class InventoryScan:
             self.pass_time = now
         return self._start_voter
 
+    def repeat_window(self) -> None:
+        """The last poll lacks the inventory of a holder that may yet answer."""
+        self.is_complete, self._next_voter = False, self._start_voter
+
     def handle_complete_poll(self, window: InventoryWindow, has_recoverable_votes: bool) -> None:
         self.is_complete = window.stop_voter is None
         self._next_voter = self._start_voter if has_recoverable_votes else window.stop_voter or 0

@@ -36,7 +36,7 @@ class LossReports:
         self._clock = environment.clock
         self._timing = environment.identity.timing
         self._height = epoch.height
-        self._reachable = epoch.registry.acceptors  # according to the last complete poll
+        self._reachable = epoch.registry.acceptors  # by any route, at the last complete poll
         self._times: dict[Loss, float] = {}  # of the last report
         self.refuted = NO_PEERS  # the silent sources that have answered a later poll
 
@@ -44,6 +44,10 @@ class LossReports:
     def needs_poll(self) -> bool:
         """Whether there are reports of one kind, and the last poll confirms none."""
         return not all(map(self.list_proven_losses, {loss.kind for loss in self._list_reports()}))
+
+    @property
+    def reachable(self) -> PeerSet:
+        return self._reachable
 
     @property
     def has_reports(self) -> bool:
@@ -60,10 +64,10 @@ class LossReports:
         self._times = self._list_reports() | {loss: self._clock.now}
         self._clock.schedule_tick()  # the proposer may be idle
 
-    def record_complete_poll(self, responders: PeerSet) -> None:
+    def record_complete_poll(self, responders: PeerSet, tunneled: PeerSet = NO_PEERS) -> None:
         for loss in self._list_reports():
             self.refuted |= loss.silent_sources
-        self._reachable, self.refuted = responders, self.refuted & responders
+        self._reachable, self.refuted = responders | tunneled, self.refuted & responders
 
     def list_proven_losses(self, kind: LossKind) -> list[Loss]:
         """Return those that the last poll confirms, in the order of their last reports."""

@@ -39,6 +39,7 @@ from tallynet.protocol.roles.proposer.close_requester import CloseRequester
 from tallynet.protocol.roles.proposer.decision_builder import DecisionBuilder
 from tallynet.protocol.roles.proposer.fold_policy import FoldPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
+from tallynet.protocol.roles.proposer.missed_inventories import MissedInventories
 from tallynet.protocol.roles.proposer.progress_describer import ProgressDescriber
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.recovery import Recovery, RecoveryPlan
@@ -75,6 +76,7 @@ class Proposer:
         changes: PendingChanges,
         returned: ReturnedServers,
         folds: FoldDriver,
+        missed_inventories: MissedInventories,
         tally_timeout_seconds: float,
     ) -> None:
         self._clock = environment.clock
@@ -110,6 +112,7 @@ class Proposer:
             self._fold_policy,
             self._prover,
             polls,
+            missed_inventories,
         )
         self.describer = ProgressDescriber(environment, self._epoch, router, self.supervisor)
         self._close_requests = CloseRequester(

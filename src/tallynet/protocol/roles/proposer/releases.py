@@ -21,6 +21,7 @@ class LossVerdict(NamedTuple):
 
     reachable: PeerSet
     expiry_age_seconds: float = -math.inf  # recoveries that began up to this quorum age have ended
+    is_storage_overdue: bool = False  # no majority of the servers has stored the recovered votes
 
 
 def plan_releases(
@@ -50,6 +51,7 @@ def plan_releases(
             abandoned[loss.height] |= PeerSet.from_indices([loss.voter])
     for batch in ledger.recovered_batches if abort.cause is AbortCause.UNSTORED_RECOVERY else ():
         cells[batch.height] |= PeerSet.from_indices(batch.closed_set_checksums)
+        abandoned[batch.height] |= batch.voters if verdict.is_storage_overdue else NO_PEERS
     for index in closed.nonempty_cells:  # its count would cause the next abort
         cell = epoch.layout.cells[index]
         if len(cell.rule.members & reachable) < cell.slice_count:

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.holder_tunnel import HolderTunnel
 from tallynet.protocol.chain.transfer_gate import TransferGate
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
@@ -56,6 +57,7 @@ class BlobService:
         disk: Disk,
         history: History,
         gate: TransferGate,
+        tunnel: HolderTunnel,
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -67,7 +69,7 @@ class BlobService:
         self.store = BlobStore(disk)
         self.gate = gate
         self._windows = TransferWindows(detector, history)
-        self._writer = BlobWriter(environment, detector, history, self.store, gate)
+        self._writer = BlobWriter(environment, detector, history, self.store, gate, tunnel)
         self._responder = responder = BlobResponder(
             environment, detector, disk, history, self.store, self._writer.store_delegated_manifest
         )

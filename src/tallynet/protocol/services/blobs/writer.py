@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from tallynet.protocol.chain.current_keepers import get_remaining_servers, get_writing_keepers
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.holder_tunnel import HolderTunnel
 from tallynet.protocol.chain.transfer_gate import RoundPhase, TransferGate
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
@@ -59,6 +60,7 @@ class BlobWriter:
         history: History,
         store: BlobStore,
         gate: TransferGate,
+        tunnel: HolderTunnel,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -68,6 +70,7 @@ class BlobWriter:
         self._history = history
         self._store = store
         self._gate = gate
+        self._tunnel = tunnel
         self._windows = TransferWindows(detector, history)
         self._writes: dict[tuple[int, bytes], _Write] = {}  # by round and data
 
@@ -142,9 +145,11 @@ class BlobWriter:
         """Send the chunks that fit into `free_bytes`, and return what is left of those."""
         height, detector = self._history.height, self._detector
         confirmed = {p: item.indices for p, item in write.receipts.items() if item.height >= height}
+        tunneled = self._find_tunneled_keepers(write)
         shares = get_writing_keepers(self._history).assign_shares(
             lambda p: (
                 p in confirmed
+                or p in tunneled
                 or p not in detector.suspected
                 or detector.watch_peer(p, is_optional=True)
             )
@@ -164,11 +169,22 @@ class BlobWriter:
             write.stored_height, write.fragments = height, {}
             write.complete_height = 0 if pending else height
         for peer in pending:
-            if not detector.watch_peer(peer, is_optional=True):  # its receipt is for another share
-                write.receipts.pop(peer, None)
+            if not (detector.watch_peer(peer, is_optional=True) or peer in tunneled):
+                write.receipts.pop(peer, None)  # its receipt is for another share
             elif free_bytes > 0:
-                free_bytes -= self._send_chunk(write, peer, shares[peer])
+                free_bytes -= self._send_chunk(write, peer, shares[peer], peer in tunneled)
         return free_bytes
+
+    def _find_tunneled_keepers(self, write: _Write) -> list[int]:
+        """Return those that the sum of a recovered batch needs, and only other peers reach."""
+        epoch = self._history.epoch
+        if not (epoch.ledger.has_recovered_batch and write.round_number == epoch.round_number):
+            return []
+        keepers = get_writing_keepers(self._history).shares
+        suspected = [peer for peer in keepers if peer in self._detector.suspected]
+        if self._is_majority(len(keepers) - len(suspected)):
+            return []
+        return list(filter(self._tunnel.find_route, suspected))
 
     def _start_write(self, write: _Write, shares: Shares) -> None:
         """Keep a final tally's blob whole. It serves reads and repairs without a rebuild.
@@ -179,7 +195,7 @@ class BlobWriter:
         if write.round_number <= self._history.last_final_round and not write.is_manifest:
             self._store.write_share(write.round_number, write.blob_hash, WHOLE, write.data)
 
-    def _send_chunk(self, write: _Write, peer: int, indices: bytes) -> int:
+    def _send_chunk(self, write: _Write, peer: int, indices: bytes, is_tunneled: bool) -> int:
         """Return the bytes that are unanswered. A share of an earlier height is only confirmed."""
         height, chunk, offset = self._history.height, None, 0
         if (receipt := write.receipts.get(peer)) is not None:
@@ -193,7 +209,7 @@ class BlobWriter:
         delay = self._timing.ping_timeout_seconds + self._detector.delays.get_delay(peer)
         if write.pending_request.is_due(peer, (peer, indices or height, offset), delay):
             message = StoreBlob(height, write.round_number, write.blob_hash, chunk)
-            self._outbox.send_message(peer, message)
+            (self._tunnel.send_request if is_tunneled else self._outbox.send_message)(peer, message)
         if chunk is None:
             return MESSAGE_OVERHEAD_BYTES
         min_bytes = self._windows.compute_window(self._index, self._index) // MAX_CHUNK_COUNT

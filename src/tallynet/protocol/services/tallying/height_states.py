@@ -7,6 +7,7 @@ from random import Random
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.chain.holder_tunnel import HolderTunnel
 from tallynet.protocol.chain.tally_plan import TallyPlan, count_batches, find_tally_plan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk, EmptyStorage
@@ -91,6 +92,7 @@ class HeightStates:
         history: History,
         fetch_codec: Callable[[Epoch], VectorCodec | None],
         blobs: BlobStore,
+        tunnel: HolderTunnel,
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -101,6 +103,7 @@ class HeightStates:
         self._history = history
         self._fetch_codec = fetch_codec
         self._blobs = blobs
+        self._tunnel = tunnel
         self.connections = VoterConnections(environment, detector, history)
         self.denials = VoteDenials(disk, history)
         self._work = WorkQueue(
@@ -130,6 +133,7 @@ class HeightStates:
             self._history,
             lambda epoch: VectorCodec(epoch.settings.probe_count, epoch.settings.class_count, None),
             self._blobs,
+            self._tunnel,
         )
 
     def get_store(self, height: int) -> VoteStore:
@@ -149,7 +153,7 @@ class HeightStates:
             if (codec := self._fetch_codec(store.epoch)) is None:
                 return None
             reconstruction = FragmentReconstruction(
-                self._environment, self._detector, self._disk, store, codec
+                self._environment, self._detector, self._disk, store, codec, self._tunnel
             )
             if height not in self._counts:
                 self._counts[height] = HeightCounts(

@@ -8,11 +8,13 @@ loss; see environment/request.py. If any was, it also refuses, and the requester
 """
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.holder_tunnel import HolderTunnel
 from tallynet.protocol.chain.saved_vote import read_saved_vote
 from tallynet.protocol.chain.vote_slices import build_fragments, decode_vote, rebuild_slices
 from tallynet.protocol.environment.detector import FailureDetector
@@ -57,6 +59,8 @@ class Rebuild:
     encoded: list[bytes] | None = None  # the result's fragments, once they are needed
     has_reached_quorum: bool = False  # of the holders, at the last failure
     fragments: dict[int, bytes] = field(default_factory=dict)  # by index
+    tunnel_deadline: float = math.inf  # finite once a holder is asked through another peer
+    tunnel_times: dict[int, float] = field(default_factory=dict)  # of each holder's last request
     contributors: set[int] = field(default_factory=set)
     # An ordered set of (peer, fragment index).
     requests: dict[tuple[int, int], None] = field(default_factory=dict)
@@ -79,6 +83,7 @@ class FragmentReconstruction:
         disk: Disk,
         store: VoteStore,
         codec: VectorCodec,
+        tunnel: HolderTunnel,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -89,6 +94,7 @@ class FragmentReconstruction:
         self._epoch = store.epoch
         self._store = store
         self._codec = codec
+        self._tunnel = tunnel
         # By (voter, current height), which can change the candidates: the peer that was asked last.
         self._sources: dict[tuple[int, int], int] = {}
         self._request_times: dict[tuple[int, int], float] = {}  # by (voter, fragment index)
@@ -275,7 +281,8 @@ class FragmentReconstruction:
         yield from itself  # an outbound-only one may be connected
 
     def _request_fragments(self, rebuild: Rebuild) -> None:
-        if rebuild.vote is None and rebuild.silent_sources is not None:
+        is_tunneling = rebuild.vote is None and self._request_through_tunnel(rebuild)
+        if rebuild.vote is None and rebuild.silent_sources is not None and not is_tunneling:
             owners = self._find_unheard_owners(rebuild)
             is_corrupt = len(rebuild.fragments) >= rebuild.cell.slice_count
             if is_corrupt and self._store.custody.has_exhausted_recoveries(rebuild.voter):
@@ -300,8 +307,29 @@ class FragmentReconstruction:
             if peer not in rebuild.cell.rule.members:
                 self._outbox.count_mark(Mark.REPAIRED_FRAGMENT_REQUESTED)
         self._clock.schedule_tick()
-        if not rebuild.search.is_waiting:
+        if not (rebuild.search.is_waiting or is_tunneling):
             self._handle_failure(rebuild)
+
+    def _request_through_tunnel(self, rebuild: Rebuild) -> bool:
+        """Return whether to wait for a silent holder of a recovered vote that others reach."""
+        if not (rebuild.silent_sources and self._store.custody.is_released):
+            return False
+        silent = rebuild.silent_sources & rebuild.cell.rule.members
+        holders = [peer for peer in silent if self._tunnel.find_route(peer)]
+        now, timeout = self._clock.now, self._timing.tally_timeout_seconds
+        for peer in holders[: rebuild.cell.slice_count]:
+            rebuild.tunnel_deadline = min(rebuild.tunnel_deadline, now + timeout)
+            # A repeat would queue behind the reply, on a link that can be a phone's.
+            if now >= rebuild.tunnel_times.get(peer, -math.inf) + timeout / 2:
+                rebuild.tunnel_times[peer] = now
+                heights = (self._store.current_height, self._epoch.height)
+                request = FragmentsRequest(*heights, rebuild.voter, rebuild.vote_id)
+                self._tunnel.send_request(peer, request)
+        return (
+            now < rebuild.tunnel_deadline
+            if holders
+            else any(map(self._tunnel.is_searching, silent))
+        )
 
     def _iterate_holders(self, rebuild: Rebuild) -> Iterator[int]:
         """Yield the sources of fragments. Each kind follows once none of the last is awaited."""

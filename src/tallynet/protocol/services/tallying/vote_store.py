@@ -261,6 +261,7 @@ class VoteStore:
         is_needed = height == current.height or any(
             batch.height == height and cell.index in batch.closed_set_checksums
             for batch in history.get_ledger(number).batches
+            if voter is not None or not batch.is_recovered  # its decision has the closed set
         )
         route = cell if height == current.height else current.layout.get_cell(index)
         if is_needed and route is not None:

@@ -1,0 +1,79 @@
+"""Released votes count if the network reaches their holders only through another peer."""
+
+from msgspec.structs import replace
+
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.inventory import InventoryReply, SealedMessage
+from tallynet.protocol.messages.tallying import FragmentsReply
+from tallynet.runtime.keys import derive_tunnel_key, generate_peer_key
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    admit_votes,
+    cut_links,
+    list_abort_reasons,
+    record_messages,
+    start_fleet,
+    submit_votes,
+)
+
+
+def cut_off_holders(server_count=12):
+    """The holders of some offline voters keep their links only to outbound-only peers."""
+    simulation, servers, phones = start_fleet(server_count, 4, 12, holders_per_cell=3)
+    cell = simulation.chain.epoch.layout.get_cell(phones[0])
+    voters = [phone for phone in phones if phone in cell.voters]
+    admit_votes(simulation, voters)
+    simulation.stop_peers(phones)
+    cut_links(simulation, cell.holders, set(servers) - set(cell.holders))
+    return simulation, voters, sorted(set(range(phones[0])) - set(cell.holders))
+
+
+def test_votes_of_holders_that_only_outbound_only_peers_reach_are_counted():
+    """history-6"""
+    simulation, voters, others = cut_off_holders()
+    submit_votes(simulation, others)
+
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() >= {*voters, *others}
+    assert len(list_abort_reasons(simulation)) == 1
+    assert simulation.count_marks()[Mark.REQUEST_TUNNELED]
+
+
+def test_intermediary_sees_no_fragment_and_no_inventory():
+    simulation, voters, others = cut_off_holders()
+    records = [record_messages(simulation, kind) for kind in (FragmentsReply, InventoryReply)]
+    sealed = record_messages(simulation, SealedMessage)
+    submit_votes(simulation, others)
+    vote_id = simulation.wait_for_round(1, TIMEOUT_SECONDS).counted[voters[0]]
+
+    is_server = simulation.chain.epoch.is_server
+    assert all(is_server(destination) for items in records for _, destination, _ in items)
+    assert sealed and not any(vote_id in message.ciphertext for _, _, message in sealed)
+
+
+def test_altered_messages_are_dropped_and_the_round_ends_without_their_votes():
+    simulation, voters, others = cut_off_holders()
+
+    def flip_bit(process, _, frame):
+        for position, message in enumerate(frame):
+            if type(message) is SealedMessage and message.source != process.index:
+                ciphertext = bytes([message.ciphertext[0] ^ 1]) + message.ciphertext[1:]
+                frame[position] = replace(message, ciphertext=ciphertext)
+
+    simulation.hooks.on_send.insert(0, flip_bit)
+    submit_votes(simulation, others)
+
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys().isdisjoint(voters)
+    assert simulation.count_marks()[Mark.MESSAGE_REFUSED]
+
+
+def test_only_the_two_servers_derive_their_key():
+    keys = [generate_peer_key() for _ in range(3)]
+    members = [replace(build_member(0), public_key=key.public_key) for key in keys]
+
+    first, second, third = (
+        derive_tunnel_key(keys[own].private_key, members[other])
+        for own, other in ((0, 1), (1, 0), (2, 0))
+    )
+
+    assert first == second != third
