@@ -49,6 +49,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Gateways and the voter protocol](decisions/gateway.md)
 - [One black-box harness](decisions/harness.md)
 - [Standbys and hedges in place of timeouts](decisions/hedges.md)
+- [Reaching the holders of released votes through another peer](decisions/holder-tunnel.md)
 - [One HTTP server](decisions/http-server.md)
 - [Who is at the other end](decisions/identity.md)
 - [Counting in bounded steps, as the votes arrive](decisions/incremental-counting.md)
@@ -136,7 +137,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Proposals that outlast the timeouts](decisions/slow-proposals.md)
 - [ret-100: repair paused for round trips, so removals missed the simulator's limit](decisions/slow-removal-on-thin-links.md)
 - [Where a round's time goes](decisions/speed.md)
-- [A server with partial links can end a round without the votes of the others](decisions/split-servers.md)
+- [A server with partial links can end a round without the votes of the others](decisions/split-servers.md) (superseded by [the holder tunnel](decisions/holder-tunnel.md))
 - [Stable leaders with a pre-vote](decisions/stable-leaders.md)
 - [A status that is true in an idle network](decisions/status.md)
 - [Damage, lost commits and read errors](decisions/storage-faults.md)
@@ -340,8 +341,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-801: partial links of many servers cause one renewal after another](bugs/hang-801-renewals-under-partial-links.md)
 - [hang-820: changing absences starve a server's removal](bugs/hang-820-changing-absences-starve-a-removal.md)
 - [hang-900: a sum that a checkpoint had omitted waited for the whole delay again](bugs/hang-900-omitted-sum-waits-again.md)
+- [hang-901: a round with a connected quorum waited for half of the servers without limit](bugs/hang-901-recovered-vote-waits-for-most-servers.md)
 - [history-2: a vector that got 409 was counted after a delayed request](bugs/history-2-refused-vector-counts-after-a-delayed-request.md)
 - [history-4, history-5: a holder's crashes made an abort give up intact votes](bugs/history-4-holder-stops-count-as-failed-recoveries.md)
+- [history-6: one server ended a round without the votes of the others](bugs/history-6-holders-behind-other-peers.md)
 - [history-9: `already_voted` became `round_closed`](bugs/history-9-already-voted-becomes-round-closed.md)
 - [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)
 - [leads-2: a tally was reported as lost while servers had a whole copy](bugs/leads-2-recovery-ignores-unrecorded-sum.md)
