@@ -188,6 +188,41 @@ def test_join_after_removals_does_not_let_half_of_the_peers_finalize():
     assert get_status(simulation, 0).last_final_round == 1
 
 
+def decide_with_joins(simulation):
+    """Only 7 of the 15 peers that the round opened with have the result, but 13 of all 21."""
+    join_phones(simulation, range(15, 21))
+    simulation.stop_peers(range(7, 15))
+    run_round(simulation, [*range(7), *range(15, 21)])
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert list_final_rounds(simulation) == {0}
+    return simulation
+
+
+def test_joins_do_not_replace_the_majority_with_which_the_round_opened():
+    """gateway-2: the sleeping phones may have confirmed another result before a rollback."""
+    simulation = decide_with_joins(start_fleet())
+    reason = get_status(simulation, 0).progress.reason
+    assert "13 of 21" in reason and "2 more of the peers that were registered" in reason
+    visit_until_ready(simulation, [7])
+    assert list_final_rounds(simulation) == {0}
+    visit_until_ready(simulation, [8])
+    assert list_final_rounds(simulation) == {1}
+
+
+@pytest.mark.parametrize("is_loss_confirmed", [False, True])
+def test_only_a_confirmed_loss_lowers_the_opening_majority(is_loss_confirmed):
+    simulation = decide_with_joins(start_fleet())
+    process = simulation.nodes[0].process
+    removals = [Removal(index, is_loss_confirmed=is_loss_confirmed) for index in range(11, 15)]
+    process.call_peer(
+        process.peer.requests.submit_removals, list(map(simulation.sign_change, removals))
+    )
+    process.request_flush()
+    simulation.wait_until(lambda: len(simulation.registered) == 17, TIMEOUT_SECONDS, "removal")
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert list_final_rounds(simulation) == {int(is_loss_confirmed)}
+
+
 def test_final_round_stays_final_if_an_upgrade_raises_the_required_count(monkeypatch):
     simulation = decide_round(start_fleet())
     visit_until_ready(simulation, PHONES[:4])

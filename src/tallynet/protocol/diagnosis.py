@@ -72,6 +72,11 @@ def diagnose_round(
             f"{len(finality.confirming_peers):,} peers have confirmed the result; it needs "
             f"{finality.required_count:,}"
         )
+        if finality.missing_opening_count > 0 and not finality.has_majority:
+            reason += (
+                f", and {finality.missing_opening_count:,} more of the peers that were registered "
+                "when the round opened"
+            )
     elif report is None:
         reason = "the round is waiting for votes"
         if not votes.vote_count:

@@ -4,7 +4,7 @@ With phones, the acceptors can be a minority of the registry. A round that they 
 decided is therefore *unconfirmed*, and hidden from clients, until two further phases have ended:
 
 1. A majority of all registered peers, plus half of the acceptors, has fsynced the decision and its
-   labels.
+   labels. So has such a majority of those that were registered when the round opened.
 2. A quorum of the acceptors has fsynced that fact. So the poll that answers a new process finds
    out whether any peer can have served the round.
 
@@ -52,6 +52,9 @@ class Finality:
         self._recent = RecentMembers(disk, _KEY)
         self.required_count = 0
         self.confirming_peers = NO_PEERS  # the registry, and the phones that the round expires
+        self._opening_registry = history.epoch.registry  # of the round's first height
+        self._opening_peers = NO_PEERS  # those of it in `confirming_peers`
+        self.missing_opening_count = 0  # how many more of them must confirm; it can be negative
         self.vote_quorum = 0  # of `unconfirmed_decision`, whatever joins or leaves after it
         self._reported_count: int | None = None  # by a server that has this peer's confirmation
         self._unconfirmed_height: float = math.inf  # at which a poll has found no majority
@@ -122,6 +125,8 @@ class Finality:
             if (decision := self.unconfirmed_decision) is not None:
                 registry = history.build_registry(decision.height)
                 self.vote_quorum = registry.compute_quorum(self._settings)
+                first_height = history.list_heights(decision.round_number).start
+                self._opening_registry = history.build_registry(first_height)
         if not self._written_state.is_final:
             registry = history.epoch.registry
             expired = self._decision.expired_phones & registry.expired
@@ -129,6 +134,9 @@ class Finality:
             self._synced_count = len(self.state.peers & self.confirming_peers)
             self._written_count = len(self._written_state.peers & self.confirming_peers)
             self.required_count = self._compute_required_count()
+            self._opening_peers = self._opening_registry.indices & self.confirming_peers
+            confirmed_count = len(self._written_state.peers & self._opening_peers)
+            self.missing_opening_count = self._compute_opening_count() - confirmed_count
             self.merge_state(ConfirmationState(self._own))
 
     def handle_freshness_reply(self, reply: FreshnessReply) -> None:
@@ -144,8 +152,10 @@ class Finality:
         previous, registry = self._written_state, self._history.epoch.registry
         added = NO_PEERS if previous.has_majority else other.peers - previous.peers
         self._written_count += len(added & self.confirming_peers)
+        self.missing_opening_count -= len(added & self._opening_peers)
+        has_counts = self._written_count >= self.required_count and self.missing_opening_count <= 0
         state = previous | ConfirmationState(added, other.acceptors, other.is_final)
-        if state.acceptors or self._written_count >= self.required_count:
+        if state.acceptors or has_counts:
             state |= ConfirmationState(acceptors=self._own & registry.acceptors)
         quorum = registry.compute_decision_quorum(self._settings)
         if len(state.acceptors & registry.acceptors) >= quorum:
@@ -182,6 +192,21 @@ class Finality:
         if removals.has_later_joins and 2 * maximum_count == peer_count:
             maximum_count = member_count
         return count_required_confirmations(peer_count, len(registry.acceptors), maximum_count)
+
+    def _compute_opening_count(self) -> int:
+        """Return how many of `_opening_peers` must confirm.
+
+        After a rollback, two chains share the opening registry, but not their later joins. A peer
+        that was removed while silent still counts, since it may have confirmed another result.
+        """
+        opening, remaining_count = self._opening_registry, len(self._opening_peers)
+        if remaining_count == len(self.confirming_peers) or not opening.has_intermittent_peers:
+            return 0
+        silent = self._history.recent_changes.changes.silent & opening.indices
+        peer_count = remaining_count + len(silent)
+        vote_quorum = compute_fraction(peer_count, self._settings.quorum_percent)
+        count = count_required_confirmations(peer_count, len(opening.acceptors), vote_quorum)
+        return min(count, remaining_count)
 
     def _handle_sync(self, decision: Decision, state: ConfirmationState) -> None:
         if decision is self._decision:
