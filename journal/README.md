@@ -61,6 +61,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The independent check](decisions/independent-check.md)
 - [Timing every interface, and reading files as people save them](decisions/interface-timings.md)
 - [Peers that are usually off](decisions/intermittent-peers.md)
+- [Joins do not count towards the opening registry's majority](decisions/joins-in-a-round.md)
 - [One group of keepers, and what a stored tally costs](decisions/keeper-group.md)
 - [Sending the labels down the tree](decisions/label-delivery.md)
 - [Labels before the next height](decisions/labels-first.md)
@@ -86,6 +87,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Count votes where they lie: the ledger](decisions/ledger.md)
 - [What the gateways and the phones assume about their libraries](decisions/library-assumptions.md)
 - [Measuring uplinks](decisions/link-rates.md)
+- [How a phone learns of replaced rounds when the lists themselves are restored](decisions/list-lineage.md)
 - [Maintenance that loses nothing](decisions/maintenance.md) (superseded by [Blobs, their keepers, and the erasure of votes](decisions/blobs.md))
 - [Mass dropouts and heals at 1,000 peers](decisions/mass-faults.md)
 - [The measurements of release 0.1.0](decisions/measurements-0.1.0.md)
@@ -207,8 +209,11 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-710: a tally request used the probe count of the previous task](bugs/api-710-tally-range-of-the-previous-task.md)
 - [api-711: a phone that could not write reports an earlier final round](bugs/api-711-full-disk-lowers-a-phones-round.md)
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
+- [clients-2: a running phone served replaced labels from its archive](bugs/clients-2-replaced-labels-in-the-archive.md)
 - [clients-3: an announced task fills a phone's disk](bugs/clients-3-task-file-fills-the-disk.md)
+- [clients-5: a phone was stranded on a recovery's list](bugs/clients-5-stranded-between-lists.md)
 - [clients-11: the backup of a phone lacked its labels](bugs/clients-11-backup-omits-labels.md)
+- [clients-14: after a recovery, `backlog` skipped the last final round](bugs/clients-14-backlog-skips-the-last-round.md)
 - [core-2: erased votes stayed readable in the database file](bugs/core-2-erased-votes-in-pages.md)
 - [core-3: a superseded sum of one vote outlived the erasure](bugs/core-3-superseded-sum-keeps-vote.md)
 - [core-4: a slow backup postponed the erasure until the next commit](bugs/core-4-backup-postpones-erasure.md)
@@ -249,6 +254,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [disk-303: votes outlived their retention in `damaged-N/`](bugs/disk-303-votes-stay-in-damaged-files.md)
 - [disk-304: a backup could lack the sum that its database names](bugs/disk-304-backup-misses-a-replaced-sum.md)
 - [gateway-1: disk replacements dropped the vote ids of expired phones](bugs/gateway-1-ids-of-expired-phones.md)
+- [gateway-2: joins after a rollback let a second result become final](bugs/gateway-2-joins-after-a-rollback.md)
 - [gateway-3: an inquiry denied a vector that was counted](bugs/gateway-3-inquiry-denies-a-counted-vector.md)
 - [gateway-5: a gateway with a full disk served a stale state](bugs/gateway-5-full-disk-serves-stale-state.md)
 - [gateway-6: a vote for a denied vector got 503 until the next decision](bugs/gateway-6-vote-after-an-inquiry-hangs.md)
@@ -260,6 +266,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [guards-2: one phone blocked all enrollment at a server](bugs/guards-2-unknown-enrollment-key-blocks-enrollment.md)
 - [guards-3: one address kept a lagging phone from catching up](bugs/guards-3-old-round-reads-starve-a-phone.md)
 - [guards-4: unread labels took 1.7 GB of a gateway](bugs/guards-4-unread-labels-fill-memory.md)
+- [guards-5: after 1,000 orders, nothing could be revoked or recovered](bugs/guards-5-order-limit.md)
 - [guards-6: the keys of removed servers stopped all signing](bugs/guards-6-keys-of-removed-servers-stop-signing.md)
 - [hang-1: a round with its quorum stays open after the always-on peers restart](bugs/hang-1-restart-leaves-round-open.md)
 - [hang-2: a proposer that is one height behind stalls every peer](bugs/hang-2-lagging-proposer.md)
@@ -343,8 +350,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-900: a sum that a checkpoint had omitted waited for the whole delay again](bugs/hang-900-omitted-sum-waits-again.md)
 - [hang-901: a round with a connected quorum waited for half of the servers without limit](bugs/hang-901-recovered-vote-waits-for-most-servers.md)
 - [history-2: a vector that got 409 was counted after a delayed request](bugs/history-2-refused-vector-counts-after-a-delayed-request.md)
+- [history-3: a second recovery named too late a round](bugs/history-3-second-recovery-names-too-late-a-round.md)
 - [history-4, history-5: a holder's crashes made an abort give up intact votes](bugs/history-4-holder-stops-count-as-failed-recoveries.md)
 - [history-6: one server ended a round without the votes of the others](bugs/history-6-holders-behind-other-peers.md)
+- [history-8, clients-7: a running phone kept the attempt and the proof of a replaced chain](bugs/history-8-attempt-of-a-replaced-chain.md)
 - [history-9: `already_voted` became `round_closed`](bugs/history-9-already-voted-becomes-round-closed.md)
 - [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)
 - [leads-2: a tally was reported as lost while servers had a whole copy](bugs/leads-2-recovery-ignores-unrecorded-sum.md)
@@ -352,6 +361,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [leads-5: an abort gave up a vote because its holders had returned](bugs/leads-5-returned-holders-count-as-polled.md)
 - [leads-6: labels and a tally were reported as lost, and became readable 16 s later](bugs/leads-6-lost-before-election.md)
 - [leads-7: the status was null while one server had the only copy of an announced task](bugs/leads-7-announced-file-not-missing.md)
+- [leads-8: `gateway certify` created a second authority](bugs/leads-8-second-gateway-authority.md)
 - [leads-9: a killed backup left the key and the votes in a hidden directory](bugs/leads-9-killed-backup-leaves-key.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
@@ -456,9 +466,18 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [min-161: after removals and one join, exactly half of the peers finalized](bugs/min-161-join-after-removals.md)
 - [min-162: confirmations stayed on a cell leader that reached no quorum](bugs/min-162-confirmations-on-a-cut-off-leader.md)
 - [min-163: a phone that a round's decision registered was ready before it had confirmed that round](bugs/min-163-new-phone-is-ready-before-it-confirms.md)
+- [operator-1: a repeated import registered a whole fleet twice](bugs/operator-1-import-registers-phones-twice.md)
 - [operator-2: replacing the servers lost the file of the open task](bugs/operator-2-removal-loses-task-file.md)
 - [operator-3: a round never became final after its servers were restored](bugs/operator-3-restore-loses-confirmations.md)
+- [operator-4: revoking a duplicate index removed the registered phone](bugs/operator-4-revocation-hits-the-registered-phone.md)
+- [operator-5: phones ignored a recovery's list that reused a sequence](bugs/operator-5-reused-list-sequence.md)
+- [operator-6: after a killed recovery, no list was published](bugs/operator-6-killed-recovery-publishes-no-list.md)
+- [operator-8: a recovery with an old ledger left all gateways silent](bugs/operator-8-old-ledger-skips-the-list.md)
+- [operator-11: a recovery could not repeat a removal that had needed `--confirm-loss`](bugs/operator-11-recovery-drops-removal-options.md)
+- [operator-12: a recovery's list needed servers that the chain lacked](bugs/operator-12-recovery-lists-unregistered-servers.md)
 - [operator-14: two uploads of tasks delete each other](bugs/operator-14-uploads-delete-each-other.md)
+- [operator-15: `cluster recover` on a healthy network made phones discard their votes](bugs/operator-15-needless-recovery-list.md)
+- [operator-16: a command that had timed out could not be repeated](bugs/operator-16-repeated-order-is-refused.md)
 - [operator-17: a peer could not start while a backup was reading its database](bugs/operator-17-start-during-backup.md)
 - [ops-1: revoking a duplicate removed the registered device](bugs/ops-1-revoking-duplicate-removes-other.md)
 - [ops-2: `keys rotate` replaced a link to the operator key](bugs/ops-2-rotation-replaces-link.md)
@@ -522,6 +541,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [pilot-1: new phones that ship the announced task stop the rounds](bugs/pilot-1-new-phones-with-the-announced-task.md)
 - [pilot-2: a visit votes text that its user has deleted](bugs/pilot-2-visit-votes-deleted-text.md)
 - [pilot-4: a cohort minimum waits for servers that never vote](bugs/pilot-4-cohort-minimum-waits-for-servers.md)
+- [reports-3: `gateway publish --add` could stop all receipts](bugs/reports-3-list-without-a-running-quorum.md)
+- [reports-9: one of two concurrent `gateway publish` reported a false failure](bugs/reports-9-concurrent-publish-fails.md)
 - [ret-1: a short pause of a leaving server lost final labels](bugs/ret-1-paused-leaving-server.md)
 - [ret-2: a reboot after `submit` skipped the handover](bugs/ret-2-restart-after-submit.md)
 - [ret-3: the handover ignored a new server that was down](bugs/ret-3-stopped-new-server.md)

@@ -13,7 +13,12 @@ from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.voter_protocol.keys import derive_signing_key
 from tallynet.voter_protocol.statements import Ticket
 from tests.cluster.support import run_command, submit_votes
-from tests.gateway.processes import create_network, finish_round, submit_phone_votes
+from tests.gateway.processes import (
+    create_network,
+    finish_round,
+    send_with_failover,
+    submit_phone_votes,
+)
 
 KEYS = [derive_signing_key(bytes([number])) for number in range(12)]
 PUBLIC_KEYS = [key.public_key for key in KEYS]
@@ -87,3 +92,40 @@ def test_restored_ledger_learns_the_phones_from_the_chain(tmp_path):
         assert import_phones(backup, client, [PUBLIC_KEYS[4], PUBLIC_KEYS[1]]) == [4, 2]
         with pytest.raises(OperatorError, match="index 1, which was issued twice"):
             issue_tickets(backup, PUBLIC_KEYS[3:4])
+
+
+def test_directory_without_its_phone_file_registers_no_phone_twice(tmp_path):
+    """operator-1."""
+    with create_network(tmp_path / "network", 1, 0) as network:
+        network.start_servers(network.servers)
+        directory, client = network.directory, network.clients[0]
+        backend, orders = tmp_path / "backend", tmp_path / "orders.json"
+        assert import_phones(directory, client, PUBLIC_KEYS[:3]) == [1, 2, 3]
+        run_command("keys", "add", directory, backend, "--output", orders)
+        run_command("keys", "submit", network.get_path(0), orders)
+        with pytest.raises(OperatorError, match="has index 1 from another signing key"):
+            import_phones(backend, client, PUBLIC_KEYS[:3])
+        (directory / "phones.sqlite").unlink()
+        assert import_phones(directory, client, PUBLIC_KEYS[:3]) == [1, 2, 3]
+        assert client.get_status().registered_count == 4
+
+
+def test_index_of_two_tickets_is_not_removed_without_force(tmp_path):
+    """operator-4."""
+    with create_network(tmp_path / "network", 1, 6) as network:
+        network.start_servers(network.servers)
+        directory, copy, removals = network.directory, tmp_path / "copy", tmp_path / "removals.json"
+        shutil.copytree(directory, copy, ignore=shutil.ignore_patterns("peers"))
+        (ticket,) = issue_tickets(copy, PUBLIC_KEYS[1:2])
+        assert import_phones(directory, network.clients[0], PUBLIC_KEYS[:1]) == [7]
+        reply = send_with_failover(
+            network.create_phone(7, KEYS[1]),
+            lambda phone: phone.build_signed_request("enrollment", ticket),
+        )
+        assert reply.code == "other_key"
+
+        run_command("membership", "revoke", directory, 7, "--confirm-loss", "--output", removals)
+        output = run_command("membership", "submit", network.get_path(0), removals, exit_code=1)
+
+        assert "issued twice" in " ".join(output.split())
+        assert network.clients[0].get_members().removed == []

@@ -1,16 +1,13 @@
 """Which rounds the next server list must tell the phones to discard."""
 
-import contextlib
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.records.server_lists import iterate_lists
 from tallynet.protocol.versions import VERSION_8
-from tallynet.voter_protocol.certificates import Signed
-from tallynet.voter_protocol.fields import FormatError
-from tallynet.voter_protocol.statements import ServerList
 
 
 class ChainSummary(NamedTuple):
@@ -49,11 +46,3 @@ def summarize_chain(
     )
     rounds = (item.first_replaced_round for item in iterate_lists(abandoned_orders))
     return ChainSummary(keyring, min(filter(None, [recovered_round, *rounds])))
-
-
-def iterate_lists(orders: Iterable[KeyOrder]) -> Iterator[ServerList]:
-    """Also yield those that a chain has ignored because it had another list of that sequence."""
-    for order in orders:
-        with contextlib.suppress(FormatError):
-            if order.action == "publish":
-                yield ServerList.decode_record(Signed.decode_record(order.server_list).statement)

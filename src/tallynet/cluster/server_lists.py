@@ -12,7 +12,7 @@ from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthor
 from tallynet.cluster.gateways import GatewayRequest
 from tallynet.cluster.key_orders import append_order, submit_orders
 from tallynet.cluster.ledger import Ledger, read_ledger
-from tallynet.cluster.replaced_rounds import ChainSummary, iterate_lists, summarize_chain
+from tallynet.cluster.replaced_rounds import ChainSummary, summarize_chain
 from tallynet.cluster.signer import Signer, open_signer
 from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.errors import OperatorError
@@ -20,7 +20,7 @@ from tallynet.formatting import format_peers
 from tallynet.protocol.genesis import Genesis, Settings
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
-from tallynet.protocol.records.server_lists import PublishedList
+from tallynet.protocol.records.server_lists import PublishedList, iterate_lists
 from tallynet.runtime.directory import SERVER_LIST_NAME, read_genesis
 from tallynet.runtime.files import PUBLIC_FILE_MODE, lock_directory, replace_file
 from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed

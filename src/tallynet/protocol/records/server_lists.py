@@ -1,10 +1,11 @@
 """The server lists of the voter protocol, as the genesis and the key orders carry them."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.voter_protocol.certificates import Signed, VerificationError, verify_next_list
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import ServerList
@@ -31,3 +32,11 @@ def extend_lists(
             elif (content := ServerList.decode_record(signed.statement)).sequence == 1:
                 lists = (PublishedList(signed, content),)
     return lists
+
+
+def iterate_lists(orders: Iterable[KeyOrder]) -> Iterator[ServerList]:
+    """Also yield those that a chain has ignored because it had another list of that sequence."""
+    for order in orders:
+        with contextlib.suppress(FormatError):
+            if order.action == "publish":
+                yield ServerList.decode_record(Signed.decode_record(order.server_list).statement)

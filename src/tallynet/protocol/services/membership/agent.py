@@ -14,6 +14,7 @@ from tallynet.protocol.interface import CancelledRemovals, PendingRemovals
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, RemovalReply
 from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.records.server_lists import iterate_lists
 from tallynet.protocol.services.membership.pending_phones import PendingPhones
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
 from tallynet.protocol.services.membership.requested_batches import attach_batches
@@ -175,7 +176,12 @@ class MembershipAgent:
             self._outbox.send_message(backup, request)
 
     def _compute_age_seconds(self, joining: Iterable[int]) -> int:
-        """A change can take several decisions, and waits for a slow round only once."""
+        """A change can take several decisions, and waits for a slow round only once.
+
+        A list that replaces rounds is due at once, since gateways sign nothing without it.
+        """
+        if any(item.first_replaced_round for item in iterate_lists(self._key_orders)):
+            return math.ceil(self._timing.membership_delay_seconds)
         start_times = [self._joining[index].start_time for index in joining]
         start_times += (self.phones.start_time, self._removals.start_time)
         if self._key_orders:

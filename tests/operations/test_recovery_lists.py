@@ -1,0 +1,267 @@
+"""`cluster recover` and the server lists, with old operator directories and killed commands."""
+
+import contextlib
+import shutil
+
+import numpy as np
+import pytest
+
+from tallynet.cluster import key_orders
+from tallynet.cluster.launcher import start_cluster
+from tallynet.cluster.ledger import read_ledger
+from tallynet.cluster.processes import stop_cluster
+from tallynet.cluster.recovery import recover_network
+from tallynet.cluster.server_lists import (
+    read_network_keyring,
+    save_server_list,
+    sign_server_list,
+    submit_server_list,
+)
+from tallynet.cluster.tickets import import_phones
+from tallynet.runtime.directory import read_genesis
+from tallynet.voter_protocol.keys import derive_signing_key
+from tests.cli.membership import create_request
+from tests.clients.phones import PythonPhone
+from tests.cluster.support import HANG_TIMEOUT_SECONDS, PROBE_COUNT, run_command, wait_until
+from tests.gateway.processes import TASK, create_network
+
+PUBLIC_KEYS = [derive_signing_key(bytes([number])).public_key for number in range(3)]
+
+
+class RestorableNetwork:
+    def __init__(self, network, backup_path):
+        self.network, self.directory = network, network.directory
+        self.client, self.peer_path = network.clients[0], network.get_path(0)
+        self._backup_path = backup_path
+        self._servers = network.cluster.select_peers(network.servers)
+
+    def run_round(self, round_number, label):
+        for client in self.network.clients.values():
+            client.submit_vote(round_number, np.full(PROBE_COUNT, label), HANG_TIMEOUT_SECONDS)
+        for client in self.network.clients.values():
+            client.get_labels(round_number, HANG_TIMEOUT_SECONDS)
+
+    def copy_operator_directory(self, name):
+        ignore = shutil.ignore_patterns("peers")
+        return shutil.copytree(self.directory, self._backup_path / name, ignore=ignore)
+
+    def back_up_servers(self, name):
+        stop_cluster(self._servers)
+        for index in self.network.servers:
+            state_path = self.network.get_path(index) / "state"
+            shutil.copytree(state_path, self._backup_path / name / str(index))
+        self.network.start_servers(self.network.servers)
+
+    def restore_servers(self, name):
+        stop_cluster(self._servers)
+        for index in self.network.servers:
+            shutil.rmtree(state_path := self.network.get_path(index) / "state")
+            shutil.copytree(self._backup_path / name / str(index), state_path)
+        start_cluster(self._servers, wait_until_ready=False)
+
+    def run_recovery(self, last_round, directory=None, exit_code=0):
+        arguments = (directory or self.directory, self.peer_path, f"--after-round={last_round}")
+        return " ".join(run_command("cluster", "recover", *arguments, exit_code=exit_code).split())
+
+    def publish_list(self, *options, exit_code=0):
+        arguments = ("gateway", "publish", self.directory, self.peer_path, *options)
+        return " ".join(run_command(*arguments, exit_code=exit_code).split())
+
+    def read_lists(self):
+        keyring = read_network_keyring(read_genesis(self.directory), self.client)
+        return [item.content for item in keyring.server_lists]
+
+    def sign_gateway(self, path):
+        """Return the gateway request of a server that has a certificate, and has never run."""
+        request = create_request(path, self.network.spare_ports[0])
+        certificates = path.parent / "certificates.json"
+        run_command("membership", "sign", self.directory, request, "--output", certificates)
+        run_command("membership", "install", path, certificates)
+        run_command("gateway", "enable", path)
+        return path / "gateway-request.json"
+
+
+@pytest.fixture
+def start_network(tmp_path):
+    with contextlib.ExitStack() as resources:
+
+        def start(server_count, phone_count=0):
+            context = create_network(
+                tmp_path / "network", server_count, phone_count, straggler_timeout_seconds=1.0
+            )
+            network = resources.enter_context(context)
+            network.start_servers(network.servers)
+            return RestorableNetwork(network, tmp_path / "backups")
+
+        yield start
+
+
+@pytest.mark.parametrize("has_old_ledger", [False, True])
+def test_phone_follows_a_second_recovery_from_a_later_backup(start_network, has_old_ledger):
+    """history-3, and with the old ledger operator-5."""
+    network = start_network(2, 1)
+    phone = PythonPhone(network.network.get_path(2), TASK)
+    network.back_up_servers("early")
+    network.run_round(1, 1)
+    network.back_up_servers("late")
+    old_directory = network.copy_operator_directory("operator")
+    network.restore_servers("early")
+    network.run_recovery(0)
+    network.run_round(1, 2)
+    assert "labels 1 2" in phone.run_visit()
+
+    network.restore_servers("late")
+    output = network.run_recovery(1, old_directory if has_old_ledger else None)
+
+    assert f"discard their results from round {2 if has_old_ledger else 1}." in output
+    assert phone.run_visit() == ["discard 1", "labels 1 2", "NOT_VOTED"]
+    assert phone.read_labels(1)[0] == 1
+
+
+def test_retry_publishes_the_list_although_the_restored_chain_has_no_phone(start_network):
+    """operator-6."""
+    network = start_network(1)
+    network.run_round(1, 1)
+    network.back_up_servers("backup")
+    old_directory = network.copy_operator_directory("operator")
+    import_phones(network.directory, network.client, PUBLIC_KEYS)
+    network.restore_servers("backup")
+    recover_network(old_directory, network.client, [], HANG_TIMEOUT_SECONDS)
+
+    assert "discard their results from round 2." in network.run_recovery(1, old_directory)
+    assert "server list" not in network.run_recovery(1, old_directory)
+
+
+@pytest.mark.parametrize("has_authority", [False, True])
+def test_ledger_without_phones_publishes_the_list_or_fails(start_network, has_authority):
+    """operator-8."""
+    network = start_network(1)
+    old_directory = network.copy_operator_directory("operator")
+    import_phones(network.directory, network.client, PUBLIC_KEYS)
+    network.back_up_servers("backup")
+    network.restore_servers("backup")
+    if not has_authority:
+        (old_directory / "gateway-authority.key").unlink()
+        output = network.run_recovery(0, old_directory, exit_code=1)
+        assert "has no gateway-authority.key" in output
+        shutil.copy(network.directory / "gateway-authority.key", old_directory)
+
+    network.run_recovery(0, old_directory)
+
+    assert [item.first_replaced_round for item in network.read_lists()] == [0, 1]
+
+
+def test_recovery_repeats_a_removal_with_its_confirmed_loss(start_network, tmp_path):
+    """operator-11."""
+    network, removals = start_network(1, 4), tmp_path / "removals.json"
+    network.back_up_servers("backup")
+    options = ("--confirm-loss", "--output", removals)
+    run_command("membership", "revoke", network.directory, 2, 3, 4, *options)
+    run_command("membership", "submit", network.peer_path, removals)
+    run_command("keys", "list", network.directory)
+    network.restore_servers("backup")
+
+    network.run_recovery(0)
+
+    assert network.client.get_members().removed == [2, 3, 4]
+    assert network.read_lists()[-1].first_replaced_round == 1
+
+
+def test_recovery_omits_a_listed_server_that_is_not_registered(start_network, tmp_path):
+    """operator-12."""
+    network = start_network(2, 1)
+    network.back_up_servers("backup")
+    network.publish_list("--add", network.sign_gateway(tmp_path / "server"))
+    network.restore_servers("backup")
+
+    network.run_recovery(0)
+
+    assert [len(item.servers) for item in network.read_lists()] == [2, 3, 2]
+
+
+def test_decision_during_the_command_is_no_recovery(start_network, monkeypatch):
+    """operator-15."""
+    network = start_network(1, 1)
+    submit_recovery = type(network.client).submit_recovery
+
+    def submit_after_checkpoint(*arguments):
+        monkeypatch.undo()
+        import_phones(network.directory, network.client, PUBLIC_KEYS)
+        return submit_recovery(*arguments)
+
+    monkeypatch.setattr(type(network.client), "submit_recovery", submit_after_checkpoint)
+
+    assert "has aborted nothing" in network.run_recovery(0)
+    assert len(network.read_lists()) == 1
+
+
+def test_list_whose_quorum_has_never_run_is_refused(start_network, tmp_path):
+    """reports-3."""
+    network = start_network(1, 1)
+
+    output = network.publish_list("--add", network.sign_gateway(tmp_path / "server"), exit_code=1)
+
+    assert "has peer 2, unregistered or unreachable" in output
+    assert read_ledger(network.directory).pending_orders == []
+
+
+def test_list_that_a_concurrent_one_follows_is_published(start_network):
+    """reports-9."""
+    network = start_network(1, 1)
+    first, second = (sign_server_list(network.directory, network.client) for _ in range(2))
+    submit_server_list(network.directory, network.client, second, HANG_TIMEOUT_SECONDS)
+
+    assert save_server_list(network.directory, network.client, first[-1]).content.sequence == 2
+    assert (network.directory / "server_list.bin").read_bytes() == second[-1].server_list
+
+
+def test_removal_from_the_list_can_be_repeated(start_network):
+    """operator-16: no peer has the first order."""
+    network = start_network(2, 1)
+    sign_server_list(network.directory, network.client, removed=[1])
+
+    for _ in range(2):
+        assert "has peer 0, with a quorum of 1" in network.publish_list("--remove", 1)
+    assert "does not have peer 7" in network.publish_list("--remove", 7, exit_code=1)
+
+
+def test_repeated_settings_command_submits_the_unrecorded_order(start_network, monkeypatch):
+    """operator-16: a second order for the same `cluster_version` would be refused."""
+    network = start_network(1)
+    arguments = ("settings", "set", network.directory, network.peer_path, "--retained-rounds=50")
+    with monkeypatch.context() as patch:
+        patch.setattr(type(network.client), "submit_key_orders", lambda *_: None)
+        run_command(*arguments, "--timeout=0.1", exit_code=1)
+
+    run_command(*arguments)
+
+    assert len(network.client.get_settings().orders) == 1
+
+
+def test_orders_beyond_one_message_are_applied_and_recovered(start_network, tmp_path, monkeypatch):
+    """guards-5."""
+    monkeypatch.setattr(key_orders, "MAX_ORDER_COUNT", 2)
+    network, orders = start_network(1, 1), tmp_path / "orders.json"
+    network.back_up_servers("backup")
+    for index in range(3):
+        run_command("keys", "add", network.directory, tmp_path / str(index), "--output", orders)
+    run_command("keys", "submit", network.peer_path, orders)
+    network.restore_servers("backup")
+
+    network.run_recovery(0)
+
+    wait_until(lambda: len(network.client.get_members().enrollment_keys) == 3)
+    assert network.read_lists()[-1].first_replaced_round == 1
+
+
+def test_certify_creates_no_second_authority(tmp_path):
+    """leads-8."""
+    with create_network(tmp_path / "network", 1, 0) as network:
+        for path in network.directory.glob("gateway-authority.*"):
+            path.unlink()
+        run_command("gateway", "enable", network.get_path(0))
+        request = network.get_path(0) / "gateway-request.json"
+        arguments = ("gateway", "certify", network.directory, request, "--output", tmp_path / "crt")
+
+        assert "has no gateway-authority.key" in run_command(*arguments, exit_code=1)
+        assert list(network.directory.glob("gateway-authority.*")) == []
