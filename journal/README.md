@@ -358,6 +358,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)
 - [leads-2: a tally was reported as lost while servers had a whole copy](bugs/leads-2-recovery-ignores-unrecorded-sum.md)
 - [leads-3: deleted blobs counted as redundant](bugs/leads-3-deleted-blobs-count-as-redundant.md)
+- [leads-4: `cluster recover` timed out behind the ballots of peers without a quorum](bugs/leads-4-recovery-starved-by-rival-ballots.md)
 - [leads-5: an abort gave up a vote because its holders had returned](bugs/leads-5-returned-holders-count-as-polled.md)
 - [leads-6: labels and a tally were reported as lost, and became readable 16 s later](bugs/leads-6-lost-before-election.md)
 - [leads-7: the status was null while one server had the only copy of an announced task](bugs/leads-7-announced-file-not-missing.md)

@@ -28,9 +28,12 @@ class Ballots:
         seconds = self._backoff_factor * self._get_first_backoff()
         return min(seconds, self._timing.job_timeout_seconds)
 
-    def create_ballot(self, promised: Ballot) -> Ballot:
-        """Return a ballot above `promised`, and above each one that has preempted this process."""
-        self._highest_counter = max(self._highest_counter, promised.counter) + 1
+    def create_ballot(self, promised: Ballot, step: int = 1) -> Ballot:
+        """Return a ballot above `promised`, and above each one that has preempted this process.
+
+        Its counter is a multiple of `step`.
+        """
+        self._highest_counter = (max(self._highest_counter, promised.counter) // step + 1) * step
         self.delay_poll()
         return Ballot(self._highest_counter, self._index, self._nonce)
 

@@ -42,7 +42,7 @@ from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.missed_inventories import MissedInventories
 from tallynet.protocol.roles.proposer.progress_describer import ProgressDescriber
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
-from tallynet.protocol.roles.proposer.recovery import Recovery, RecoveryPlan
+from tallynet.protocol.roles.proposer.recovery import COUNTER_STEP, Recovery, RecoveryPlan
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
@@ -297,7 +297,9 @@ class Proposer:
 
     def _request_ballot(self, promised: Ballot) -> Ballot | None:
         if self._recovery.is_active:
-            return self._ballots.create_ballot(promised)
+            return self._ballots.create_ballot(promised, COUNTER_STEP)
+        if self._is_blocked and self._recovery.is_running_elsewhere(self._acceptor.state):
+            return None  # a recovery needs every server, so one higher ballot would defeat it
         return self.election.request_ballot(self._ballots, promised, self._has_value())
 
     def _start_poll(self) -> None:
@@ -363,9 +365,8 @@ class Proposer:
         elif leader.higher_ballot is not None and not self._is_accept_in_progress(message):
             self._outbox.count_mark(Mark.PROPOSER_PREEMPTED)
             phase_seconds = self._clock.now - self._request_time
-            self._ballots.handle_preemption(
-                leader.higher_ballot, self.election.needs_backoff, phase_seconds
-            )
+            needs_backoff = self.election.needs_backoff and not self._recovery.is_active
+            self._ballots.handle_preemption(leader.higher_ballot, needs_backoff, phase_seconds)
             self._ballot = None
             self._abandon_ballot()
         elif message.is_complete and (message.is_accept or not leader.is_prepared):
@@ -428,7 +429,7 @@ class Proposer:
     def _is_accept_in_progress(self, reply: RelayReply) -> bool:
         """An Accept is costly to repeat, and can be chosen although some acceptors refuse it."""
         is_recent = self._clock.now < self._request_time + self._timing.job_timeout_seconds
-        return reply.is_accept and not reply.is_complete and is_recent
+        return reply.is_accept and is_recent and not (reply.is_complete or self._recovery.is_active)
 
     def _abandon_ballot(self) -> None:
         self._leader = self._poll = None

@@ -9,8 +9,9 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from tallynet.consensus.acceptor import AcceptorState
 from tallynet.consensus.leader import Leader
-from tallynet.consensus.messages import Incarnations
+from tallynet.consensus.messages import Ballot, Incarnations
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import QuorumRule, RecoveryRule, count_decision_quorum
 from tallynet.formatting import format_count
@@ -30,6 +31,9 @@ from tallynet.protocol.records.ledger import release_batches
 RECOVERY_REASON = "the operator has recovered the network without a quorum"
 QUORUM_REFUSAL = "the network has a quorum"
 MAX_LISTED_PEER_COUNT = 20
+# The counter of a recovery's ballot is a multiple of it, so that other proposers can yield. That
+# affects only speed, and needs no field that release 0.3.0 would refuse.
+COUNTER_STEP = 2**16
 
 
 @dataclass(frozen=True)
@@ -52,6 +56,8 @@ class Recovery:
         self._epoch = epoch
         self._plan: RecoveryPlan | None = None
         self._expiry = -math.inf
+        self._observed_ballots: tuple[Ballot, Ballot] | None = None  # promised and accepted
+        self._observation_time = -math.inf  # of their last change
         self.rule: QuorumRule = epoch.layout.fleet_rule
         self.obstacle = ""  # according to the last complete poll
 
@@ -70,6 +76,14 @@ class Recovery:
             self._plan, self.obstacle = plan, ""
         self._expiry = self._clock.now + self._timing.ping_interval_seconds
         return is_new
+
+    def is_running_elsewhere(self, state: AcceptorState) -> bool:
+        """Return whether this peer's acceptor has recently answered the ballot of a recovery."""
+        if state.promised.counter == 0 or state.promised.counter % COUNTER_STEP:
+            return False
+        if (ballots := (state.promised, state.log.ballot)) != self._observed_ballots:
+            self._observed_ballots, self._observation_time = ballots, self._clock.now
+        return self._clock.now < self._observation_time + self._timing.job_timeout_seconds
 
     def check_poll(self, leader: Leader, unreachable: PeerSet, history_source: int | None) -> bool:
         """Return whether the order applies after the complete poll of `leader`."""
