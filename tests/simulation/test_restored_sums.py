@@ -280,7 +280,6 @@ def test_votes_of_older_backups_replace_a_lost_sum_from_before_the_final(has_ear
     check_tally_is_stored(simulation, list(range(8)))
 
 
-@pytest.mark.xfail(strict=True, reason="an abort drops the sum")
 @pytest.mark.parametrize("has_earlier_sum", [False, True])
 def test_open_round_counts_the_votes_of_older_backups_in_place_of_its_lost_sum(has_earlier_sum):
     simulation, voters = restore_older_backups_of_a_folded_round(has_earlier_sum, is_final=False)

@@ -178,6 +178,14 @@ class DecisionBuilder:
             is_needed = isinstance(outcome, Abort) or (result and epoch.ledger.has_recovered_batch)
             sums = tuple(s for s in sums if is_needed and s.round_number == epoch.round_number)
         reachable |= collect_indices(member for member in joins if not member.is_intermittent)
+        voided_rounds = self._folds.restorer.voided_rounds
+        if (
+            isinstance(outcome, Abort)
+            and outcome.drops_sum
+            and self._folds.restorer.can_void_open_sum
+        ):
+            outcome = replace(outcome, drops_sum=False)
+            voided_rounds += (epoch.round_number,)
         demoted = self._incumbents.select_demoted(epoch.layout, epoch.height)
         decision = Decision(
             *epoch.position,
@@ -201,7 +209,7 @@ class DecisionBuilder:
             demoted=demoted & reachable,
             resets_codec=isinstance(outcome, Abort) and outcome.cause is AbortCause.LOST_LABELS,
             lost_rounds=self._folds.select_lost_rounds(self._supervisor.losses.list_lost_heights()),
-            voided_sums=self._folds.restorer.voided_rounds,
+            voided_sums=voided_rounds,
         )
         if result is not None:
             verdicts = judge_orders(
