@@ -12,9 +12,9 @@ from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.blobs import ShareChunk
 from tallynet.protocol.placement.keepers import (
     MAX_SMALL_GROUP_SIZE,
+    KeeperLoss,
     Keepers,
-    ToleratedLoss,
-    compute_tolerated_loss,
+    compute_keeper_loss,
 )
 from tallynet.protocol.placement.task_graph import TaskKind
 from tallynet.protocol.records.blob import (
@@ -42,7 +42,7 @@ def build_keepers(server_count, acceptor_count=None, describe_peer=lambda _: {})
         for index in range(acceptor_count or server_count)
     ]
     registry = build_registry(build_genesis(Settings(probe_count=1, class_count=2), members))
-    return Keepers(registry.servers, compute_tolerated_loss(registry))
+    return Keepers(registry.servers, compute_keeper_loss(registry, registry.servers))
 
 
 def can_rebuild(shares, peers):
@@ -165,7 +165,7 @@ def test_keepers_survive_a_loss_of_the_fastest_or_a_cohort_that_are_only_servers
 @pytest.mark.parametrize("percent", [30, 40, 50, 60, 75])
 def test_risk_does_not_grow_with_the_share_of_the_servers_that_the_loss_takes(percent):
     for server_count in [*range(33, 260, 3), 1000, 40_000]:
-        loss = ToleratedLoss(server_count * percent // 30, percent)
+        loss = KeeperLoss(server_count * percent // 30, percent)
         shares = Keepers(PeerSet.from_range(0, server_count), loss).shares
         stored_count, lost_count = len(shares) - len(shares) // 12, server_count * percent // 100
         fatal_count = sum(
@@ -189,6 +189,6 @@ def test_leaving_server_changes_few_other_fragments(server_count):
     before, changed_count = build_keepers(server_count), 0
     for peer in before.shares:
         servers = before.servers - PeerSet.from_indices([peer])
-        after = Keepers(servers, ToleratedLoss(server_count, 30)).shares
+        after = Keepers(servers, KeeperLoss(server_count, 30)).shares
         changed_count += sum(len({*after[p]} - {*before.shares.get(p, b"")}) for p in after)
     assert changed_count <= 2 * sum(map(len, before.shares.values()))

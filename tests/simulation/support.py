@@ -13,12 +13,14 @@ from tallynet.protocol.records.decision import Abort, Checkpoint
 from tallynet.protocol.records.settings_history import build_settings_order
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.roles.voter.voter import Vote
+from tallynet.protocol.versions import NEWEST_VERSION
 from tallynet.simulation.network import Cut
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 
 PROBE_COUNT = 12
+DEFAULT_SETTINGS = {"probe_count": PROBE_COUNT, "class_count": 5, "cluster_version": NEWEST_VERSION}
 FIXED_RATES = Timing(measurement_interval_seconds=0)  # no peer corrects its link hint
 SUSPICION_SECONDS = FIXED_RATES.ping_interval_seconds + FIXED_RATES.ping_timeout_seconds
 PROMPT_CHANGES = Timing(measurement_interval_seconds=0, membership_delay_seconds=1)
@@ -32,8 +34,8 @@ def start_network(members, timing=None, seed=0, chunk_seconds=0.0, has_gateways=
     """
     if isinstance(members, int):
         members = [build_member(index) for index in range(members)]
-    settings = Settings(**{"probe_count": PROBE_COUNT, "class_count": 5} | settings)
-    genesis = build_genesis(settings, members, has_gateways)
+    settings = Settings(**DEFAULT_SETTINGS | settings)
+    genesis = build_genesis(settings, members, has_gateways, settings.cluster_version)
     timing = timing or Timing()
     simulation = Simulation(
         Scenario(seed=seed, genesis=genesis, timing=timing, chunk_seconds=chunk_seconds)

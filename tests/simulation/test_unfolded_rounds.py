@@ -247,9 +247,6 @@ def test_restarted_holder_requests_no_renewal_while_the_round_is_closing(vote_co
     simulation.wait_until(lambda: requests, DEFAULT_TIMING.checkpoint_delay_seconds, "the request")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hang-713: no decision lists the returned servers"
-)
 def test_idle_network_with_several_cells_stores_its_tallies_once_half_of_the_servers_return():
     simulation, servers, _ = start_fleet(14, 0, outbound_only_count=16, holders_per_cell=3)
     simulation.stop_peers(servers[7:])

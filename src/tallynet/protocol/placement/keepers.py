@@ -15,13 +15,14 @@ from typing import NamedTuple
 import numpy as np
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.placement.placement import (
-    DEFAULT_UPLINK_KBPS,
+from tallynet.protocol.placement.placement import count_required_fragments, mix_integers
+from tallynet.protocol.placement.tolerated_loss import (
+    MAX_SERVER_LOSS_PERCENT,
     TOLERATED_LOSS_PERCENT,
-    count_required_fragments,
-    mix_integers,
+    build_tolerated_loss,
+    count_lost_peers,
+    count_lost_servers,
 )
-from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
 from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, FRAGMENT_INDICES, WHOLE
 from tallynet.protocol.records.registry import Registry, compute_fraction
 
@@ -33,42 +34,33 @@ MIN_STORED_FRAGMENT_COUNT = 60  # slack for a larger loss: any 40% of the keeper
 Shares = Mapping[int, bytes]  # fragment indices by keeper
 
 
-class ToleratedLoss(NamedTuple):
+class KeeperLoss(NamedTuple):
+    """What the tolerated loss takes of a group of servers that is selected by a hash."""
+
     acceptor_count: int
     server_percent: int  # what it takes of the servers at most, as one cohort or the fastest peers
 
     @property
     def peer_count(self) -> int:
-        return self.acceptor_count * TOLERATED_LOSS_PERCENT // 100
+        return count_lost_peers(self.acceptor_count)
 
     def count_lost_servers(self, server_count: int) -> int:
         """A small group survives a loss that takes only servers."""
-        lost_count = compute_fraction(server_count, self.server_percent)
+        max_count = count_lost_servers(self.acceptor_count, server_count)
         if server_count <= MAX_SMALL_GROUP_SIZE:
-            lost_count = self.peer_count
+            return max_count
+        lost_count = compute_fraction(server_count, self.server_percent)
         return min(lost_count, server_count * MAX_SERVER_LOSS_PERCENT // 100)
 
 
-@lru_cache(maxsize=1)
-def compute_tolerated_loss(registry: Registry) -> ToleratedLoss:
-    """Of peers that are equally fast, or of a larger cohort, the loss takes a random part."""
-    members = registry.table.select_acceptors()
-    is_server, lost_count = members.dialable_mask, len(members) * TOLERATED_LOSS_PERCENT // 100
-    rates = np.where(members.uplink_kbps > 0, members.uplink_kbps, DEFAULT_UPLINK_KBPS)
-    slowest_rate = np.sort(rates)[-max(1, lost_count)]
-    is_faster, is_equal = rates > slowest_rate, rates == slowest_rate
-    equal_count = (lost_count - is_faster.sum()) * is_server[is_equal].sum() // is_equal.sum()
-    cohorts = members.cohort_numbers
-    sizes = np.bincount(cohorts)
-    cohort_servers = np.bincount(cohorts[is_server], minlength=len(sizes))
-    cohort_counts = cohort_servers * np.minimum(sizes, lost_count) // np.maximum(sizes, 1)
-    server_count = int(max(is_server[is_faster].sum() + equal_count, cohort_counts.max()))
-    percent = 100 * server_count // max(1, len(registry.servers))
-    return ToleratedLoss(len(registry.acceptors), max(TOLERATED_LOSS_PERCENT, percent))
+@lru_cache(maxsize=2)
+def compute_keeper_loss(registry: Registry, servers: PeerSet) -> KeeperLoss:
+    percent = build_tolerated_loss(registry.table, servers, len(servers)).expected_server_percent
+    return KeeperLoss(len(registry.acceptors), max(TOLERATED_LOSS_PERCENT, percent))
 
 
 class Keepers:
-    def __init__(self, servers: PeerSet, loss: ToleratedLoss) -> None:
+    def __init__(self, servers: PeerSet, loss: KeeperLoss) -> None:
         self.servers = servers
         self._loss = loss
 
@@ -103,18 +95,22 @@ class Keepers:
         """
         if not (peers := silent & PeerSet.from_indices(self.shares)):
             return NO_PEERS
-        server_count, share = len(self.servers - silent), self.shares[peers.get_lowest()]
-        lost_count = min(server_count, max(1, self._loss.count_lost_servers(server_count)))
+        lost_count = max(1, self._loss.count_lost_servers(len(self.servers - silent)))
+        return NO_PEERS if self.survives_loss(lost_count, silent) else peers
+
+    def survives_loss(self, lost_count: int, silent: PeerSet = NO_PEERS) -> bool:
+        """Return whether a blob survives the loss of `silent` and of `lost_count` other servers."""
+        server_count, share = len(self.servers - silent), next(iter(self.shares.values()))
         required_count = 1 if share == WHOLE else math.ceil(DATA_FRAGMENT_COUNT / len(share))
+        keeper_count = len(PeerSet.from_indices(self.shares) - silent)
         probability = _compute_loss_probability(
-            server_count, lost_count, len(self.shares) - len(peers), required_count
+            server_count, min(server_count, lost_count), keeper_count, required_count
         )
-        limit = MAX_LOSS_PROBABILITY if server_count > MAX_SMALL_GROUP_SIZE else 0
-        return peers if probability > limit else NO_PEERS
+        return probability <= (MAX_LOSS_PROBABILITY if server_count > MAX_SMALL_GROUP_SIZE else 0)
 
 
 @lru_cache(maxsize=4)
-def _plan_group(server_count: int, loss: ToleratedLoss) -> tuple[int, int]:
+def _plan_group(server_count: int, loss: KeeperLoss) -> tuple[int, int]:
     """Return the number of keepers, and the number of fragments in a share."""
     if server_count <= MAX_SMALL_GROUP_SIZE:
         return server_count, math.ceil(DATA_FRAGMENT_COUNT / max(1, math.ceil(server_count / 4)))
@@ -168,5 +164,5 @@ def _assign_indices(peers: Sequence[int], share_size: int, initial: Shares) -> S
 
 
 @lru_cache(maxsize=2)
-def build_keepers(servers: PeerSet, loss: ToleratedLoss) -> Keepers:
+def build_keepers(servers: PeerSet, loss: KeeperLoss) -> Keepers:
     return Keepers(servers, loss)

@@ -6,26 +6,36 @@ the peers that have become unreachable. See journal/decisions/scale.md.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Member, Settings
+from tallynet.protocol.placement.tolerated_loss import DEFAULT_UPLINK_KBPS as DEFAULT_UPLINK_KBPS
+from tallynet.protocol.placement.tolerated_loss import (
+    LOSS_MARGIN_DEVIATIONS,
+    ToleratedLoss,
+    count_lost_peers,
+)
+from tallynet.protocol.placement.tolerated_loss import Indices as Indices
+from tallynet.protocol.placement.tolerated_loss import Mask as Mask
 from tallynet.protocol.records.registry import Registry, compute_fraction
 
-DEFAULT_UPLINK_KBPS = 1_000
 # Faster links are all treated alike, since a measurement cannot tell them apart.
 MAX_KBPS = 8_000
 LOW_BANDWIDTH_KBPS = 512  # a slower peer holds nothing while there are enough others
 # With fewer holders, losing 30% of the peers could mean losing half of the holders.
 MINIMUM_HOLDER_PERCENT = 75
-TOLERATED_LOSS_PERCENT = 30  # of the registered peers; a retained tally stays readable
-# A loss hits the cells unevenly. Each survives this many standard deviations above its share.
-LOSS_MARGIN_DEVIATIONS = 5
+# In holders for each slice. If the tolerated loss needs more, all servers become holders, and then
+# the cells become larger.
+MAX_EXPANSION = 8
+# Up to this expansion, the parity also covers the larger loss after the absent servers' return.
+MAX_EXPANSION_WITH_ABSENCES = 10
+MAX_CELL_SIZE = 240  # the erasure code has 255 fragments
 SMALL_NETWORK_PEER_COUNT = 16  # up to this size, low-bandwidth peers are holders too
 # With more cells, it is likelier that a mass dropout leaves one without a majority. Above this
 # number of holders, cells are a third larger.
@@ -39,12 +49,12 @@ PROPOSER_COUNT = 4  # the last workers propose in turn, and have no task while t
 SPARE_PERCENT = 10  # of the relays: so many equally fast peers can replace unreachable workers
 # The rules for a new placement. Version 0, of formats 1 to 3, has no minimum size of a cell.
 # Versions 0 and 1 rank the phones of `Registry.table` like acceptors.
-PLACEMENT_VERSION = 2
+# Versions 0 to 2, of cluster version 7, can have less parity than the tolerated loss requires.
+PLACEMENT_VERSION = 3
+PLACEMENT_VERSION_OF_CLUSTER_7 = 2
 # A majority of a smaller cell does not survive one lost disk.
 MINIMUM_CELL_SIZE = 3
 
-Indices = NDArray[np.int32]
-Mask = NDArray[np.bool_]  # by ordinal; see `Placement.members`
 _Integers = TypeVar("_Integers", int, NDArray[np.uint64])
 
 
@@ -77,11 +87,21 @@ def count_required_fragments(holder_count: int) -> int:
     return holder_count - holder_count // 12
 
 
+class _CellPlan(NamedTuple):
+    cell_count: int
+    holder_count: int  # of each cell
+
+    @property
+    def minimum_holder_count(self) -> int:
+        return self.holder_count - self.holder_count // 24
+
+
 class Placement:
     def __init__(
         self, settings: Settings, registry: Registry, reachable: PeerSet, version: int = 0
     ) -> None:
         self.registry = registry
+        self.version = version
         self.reachable = reachable & registry.acceptors
         members = registry.table.select_acceptors() if version >= 2 else registry.table
         self.members = members  # the peers that have a rank
@@ -103,16 +123,17 @@ class Placement:
         candidate_count = _count_holder_candidates(
             int((is_reachable & is_dialable).sum()), int((is_reachable & is_fast).sum())
         )
-        cell_size = settings.holders_per_cell
-        if candidate_count > LARGE_NETWORK_HOLDER_COUNT:
-            cell_size += cell_size // 3
-        self.cell_count = max(1, (2 * candidate_count // cell_size + 1) // 2)
-        if version >= 1:
-            self.cell_count = max(1, min(self.cell_count, candidate_count // MINIMUM_CELL_SIZE))
-        self.cell_holder_count = candidate_count // self.cell_count
+        strata = ranks.astype(np.int64) * len(members.cohort_names) + members.cohort_numbers
+        plan, max_slice_count = (
+            _plan_cells(settings, candidate_count, version),
+            settings.probe_count,
+        )
+        if version >= 3:
+            plan, max_slice_count = self._plan_for_loss(settings, plan, strata)
+        self.cell_count, self.cell_holder_count = plan
         # A cell may shrink to this size if it has no replacement for an unreachable holder.
-        self.minimum_holder_count = self.cell_holder_count - self.cell_holder_count // 24
-        self.slice_count = min(self._count_slices(ranks[self._by_rank]), settings.probe_count)
+        self.minimum_holder_count = plan.minimum_holder_count
+        self.slice_count = min(self._count_slices(ranks[self._by_rank]), max_slice_count)
 
         self.high_bandwidth_count = compute_fraction(self.cell_holder_count, HIGH_BANDWIDTH_PERCENT)
         # The last high-bandwidth holders of a large cell lead in turn, and neither merge nor relay.
@@ -120,7 +141,6 @@ class Placement:
 
         holders, others = np.split(self._by_rank, [self.cell_count * self.cell_holder_count])
         self.cell_indices: Indices = np.empty(len(peers), np.int32)  # by ordinal
-        strata = ranks.astype(np.int64) * len(members.cohort_names) + members.cohort_numbers
         for group in (holders, others):
             group = group[_sort_stably(strata[group])]
             self.cell_indices[group] = _assign_cells(strata[group], self.cell_count)
@@ -220,16 +240,41 @@ class Placement:
         fast_count -= sender_count * SPARE_PERCENT // 100
         return max(min(preferred_count, fast_count), 3 * preferred_count // 4, sender_count)
 
-    def _count_slices(self, ascending_ranks: NDArray[np.int16]) -> int:
-        """Return half of the holders, or fewer if a vote could not survive the tolerated loss.
+    def _plan_for_loss(
+        self, settings: Settings, preferred: _CellPlan, strata: NDArray[np.int64]
+    ) -> tuple[_CellPlan, int]:
+        """Return the cells, and the most slices with which their votes survive the loss."""
+        present = self.servers & self.reachable
+        loss = ToleratedLoss(self.members, present, len(present))
+        for plan in (preferred, *_iterate_larger_plans(settings, max(1, len(present)))):
+            holders = self._arrange_holders(plan, strata)
+            missing_count = plan.holder_count - count_required_fragments(plan.minimum_holder_count)
+            slice_count = loss.count_survivors(holders, missing_count, plan.cell_count == 1)
+            if MAX_EXPANSION * slice_count >= plan.holder_count:
+                break
+        loss = ToleratedLoss(self.members, present, len(self.servers))
+        missing_count = plan.holder_count - count_required_fragments(plan.holder_count)
+        count = loss.count_survivors(holders, missing_count, plan.cell_count == 1)
+        if MAX_EXPANSION_WITH_ABSENCES * count >= plan.holder_count:
+            slice_count = min(slice_count, count)
+        return plan, max(1, min(slice_count, settings.probe_count))
 
-        The lost peers may all be holders. If holders are scarce, parity is at most 3 times the
-        vote.
+    def _arrange_holders(self, plan: _CellPlan, strata: NDArray[np.int64]) -> Indices:
+        """Return the peer indices of the holders of `plan`, with a row for each cell."""
+        holders = self._by_rank[: plan.cell_count * plan.holder_count]
+        holders = holders[_sort_stably(strata[holders])]
+        by_cell = holders[_sort_stably(_assign_cells(strata[holders], plan.cell_count))]
+        return self.members.peers[by_cell].reshape(plan)
+
+    def _count_slices(self, ascending_ranks: NDArray[np.int16]) -> int:
+        """Return half of the holders, or down to a quarter if the lost peers could all be holders.
+
+        That gives a margin for a random loss, and for rates or cohorts that the registry lacks.
         """
         holder_count = self.cell_holder_count
         phone_count = len(self.phones) if len(self.phones) < LARGE_FLEET_PHONE_COUNT else 0
         voter_count = -(-(len(self._by_rank) + phone_count) // self.cell_count)
-        lost_count = voter_count * TOLERATED_LOSS_PERCENT // 100
+        lost_count = count_lost_peers(voter_count)
         variance = _compute_loss_variance(ascending_ranks, self.cell_count)
         margin = math.isqrt(LOSS_MARGIN_DEVIATIONS**2 * variance)
         required_count = count_required_fragments(self.minimum_holder_count)
@@ -255,6 +300,26 @@ def _count_holder_candidates(inbound_count: int, fast_count: int) -> int:
     return max(1, min(minimum, inbound_count), fast_count)
 
 
+def _plan_cells(settings: Settings, candidate_count: int, version: int) -> _CellPlan:
+    cell_size = settings.holders_per_cell
+    if candidate_count > LARGE_NETWORK_HOLDER_COUNT:
+        cell_size += cell_size // 3
+    cell_count = max(1, (2 * candidate_count // cell_size + 1) // 2)
+    if version >= 1:
+        cell_count = max(1, min(cell_count, candidate_count // MINIMUM_CELL_SIZE))
+    return _CellPlan(cell_count, candidate_count // cell_count)
+
+
+def _iterate_larger_plans(settings: Settings, server_count: int) -> Iterator[_CellPlan]:
+    """Yield plans in which all servers are holders. A loss hits fewer cells more evenly."""
+    plan = _plan_cells(settings, server_count, PLACEMENT_VERSION)
+    yield plan
+    cell_count, minimum_cell_count = plan.cell_count, -(-server_count // MAX_CELL_SIZE)
+    while cell_count > minimum_cell_count:
+        cell_count = max(minimum_cell_count, 3 * cell_count // 4)
+        yield _CellPlan(cell_count, server_count // cell_count)
+
+
 def _accumulate_slowest(uplink_bits: NDArray[np.int32]) -> NDArray[np.int32]:
     return np.minimum.accumulate(np.minimum(uplink_bits, MAX_KBPS.bit_length()))
 
@@ -276,7 +341,7 @@ def _compute_loss_variance(ascending_ranks: NDArray[np.int16], cell_count: int) 
 
     Cells have equal shares of each rank, so only the rank that is lost in part contributes.
     """
-    lost_count = len(ascending_ranks) * TOLERATED_LOSS_PERCENT // 100
+    lost_count = count_lost_peers(len(ascending_ranks))
     positions = np.flatnonzero(ascending_ranks == ascending_ranks[lost_count])
     size, lost_of_rank = len(positions), lost_count - int(positions[0])
     return lost_of_rank * (size - lost_of_rank) * (cell_count - 1) // (size * cell_count**2)

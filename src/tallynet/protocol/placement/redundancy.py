@@ -1,33 +1,56 @@
-"""Whether an outage has left a layout with less redundancy than all registered servers give."""
+"""What a layout's holders must store to survive the tolerated loss, and which servers it needs."""
 
-from functools import lru_cache
+import bisect
+from functools import lru_cache, partial
+from typing import NamedTuple
+
+import numpy as np
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.placement.layout import Cell, Layout
-from tallynet.protocol.placement.placement import TOLERATED_LOSS_PERCENT, count_required_fragments
-from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
+from tallynet.protocol.placement.tolerated_loss import (
+    ToleratedLoss,
+    build_tolerated_loss,
+    count_lost_servers,
+)
+
+# The share of the peers that may have left or returned. A live fleet misses some 5% in each round,
+# and other ones each time, which makes a drift of 10%.
+MAX_DRIFT_PERCENT = 15
+
+
+class StorageRequirement(NamedTuple):
+    """Counts of the holders that have their own fragment of a vote."""
+
+    # Below it, the vote lacks full redundancy. It exceeds the holders if every vote does.
+    minimum_count: int
+    # Below it, the log names the holders that lack a fragment. `VoteRedundancy` relies on that.
+    assumed_count: int
 
 
 @lru_cache(maxsize=2)
 def find_required_servers(layout: Layout) -> PeerSet:
-    """Return the absent servers if the redundancy needs them: each then gets a share on its return.
+    """Return the absent servers if their return raises the tolerated loss beyond the parity."""
+    servers = layout.fleet_rule.servers - layout.leaving
+    loss = _build_loss(layout, servers)
+    present_count = len(servers & layout.reachable)
+    if loss.server_count == count_lost_servers(len(layout.fleet_rule.members), present_count):
+        return NO_PEERS
+    is_survived = all(
+        _is_survived(layout, c, loss, c.required_fragment_count) for c in layout.cells
+    )
+    return NO_PEERS if is_survived else servers & layout.absent
 
-    As at a vote's admission, a twelfth of the redundancy may be missing. With several cells, the
-    redundancy is that of each cell, which an outage does not shrink.
+
+def find_unused_servers(layout: Layout, running: PeerSet) -> PeerSet:
+    """Return the absent servers of `running` if they are many.
+
+    The tolerated loss could otherwise take most holders of a cell, which aborts the attempt.
     """
     servers = layout.fleet_rule.servers - layout.leaving
-    absent = servers & layout.absent
-    if not absent or len(layout.cells) > 1:
-        return NO_PEERS
-    required_count = count_required_fragments(_count_tolerated_losses(layout, len(servers)))
-    is_reduced = _count_tolerated_losses(layout, len(servers - absent)) < required_count
-    return absent if is_reduced else NO_PEERS
-
-
-def lacks_redundancy(layout: Layout, server: int) -> bool:
-    """Return whether `server` has no share but needs one, or is the only one that has a share."""
-    required = find_required_servers(layout)
-    return server in required or (bool(required) and len(layout.repairers) == 1)
+    returned = servers & layout.absent & running
+    is_many = len(returned) > 1 and 100 * len(returned) > MAX_DRIFT_PERCENT * len(servers)
+    return returned if is_many else NO_PEERS
 
 
 def has_most_holders(layout: Layout, peers: PeerSet) -> bool:
@@ -35,21 +58,23 @@ def has_most_holders(layout: Layout, peers: PeerSet) -> bool:
     return 2 * len(layout.repairers & peers) > len(layout.repairers)
 
 
-def count_tolerated_holders(layout: Layout, cell: Cell) -> int:
-    """Return how many holders of `cell` the tolerated loss can take."""
-    holder_count = len(cell.holders)
-    return min(_count_tolerated_losses(layout, holder_count), holder_count - cell.slice_count)
+@lru_cache(maxsize=16)
+def compute_storage_requirement(layout: Layout, cell: Cell) -> StorageRequirement:
+    """The absent servers count toward the loss, unless they would report their return."""
+    servers, holder_count = layout.fleet_rule.servers - layout.leaving, len(cell.holders)
+    loss, count = _build_loss(layout, servers), cell.required_fragment_count
+    if not _is_survived(layout, cell, loss, count):
+        loss = _build_loss(layout, servers & layout.reachable)
+    counts = range(holder_count + 1)
+    minimum = bisect.bisect_left(counts, True, key=partial(_is_survived, layout, cell, loss))
+    return StorageRequirement(minimum, count if minimum <= count else holder_count)
 
 
-def count_required_holders(layout: Layout, cell: Cell) -> int:
-    """Return how many holders must store their fragment for a vote to have full redundancy."""
-    count = cell.slice_count + count_tolerated_holders(layout, cell)
-    return min(count, cell.required_fragment_count)
+def _build_loss(layout: Layout, running: PeerSet) -> ToleratedLoss:
+    present = layout.reachable - layout.leaving
+    return build_tolerated_loss(layout.placement.registry.table, present, len(running))
 
 
-def _count_tolerated_losses(layout: Layout, server_count: int) -> int:
-    loss_count = min(
-        len(layout.fleet_rule.members) * TOLERATED_LOSS_PERCENT // 100 // len(layout.cells),
-        server_count * MAX_SERVER_LOSS_PERCENT // 100,
-    )
-    return min(max(1, loss_count), server_count - 1)
+def _is_survived(layout: Layout, cell: Cell, loss: ToleratedLoss, stored_count: int) -> bool:
+    holders, missing_count = np.array([cell.holders], np.int32), len(cell.holders) - stored_count
+    return loss.count_survivors(holders, missing_count, len(layout.cells) == 1) >= cell.slice_count

@@ -17,8 +17,6 @@ REPAIRER_CHOICE_COUNT = 3
 SMALL_RING_SIZE = 4 * MAXIMUM_FRAGMENT_COUNT
 # On a larger ring, a fragment is on one of this many peers.
 LARGE_RING_DEPTH = 8
-# Where servers are scarce, the tolerated loss is at most this share of them.
-MAX_SERVER_LOSS_PERCENT = 75
 # So many servers store all vote ids of a summed or expired height.
 VOTE_ID_REPLICA_COUNT = 16
 

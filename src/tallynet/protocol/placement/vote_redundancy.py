@@ -1,16 +1,14 @@
 """Whether the holders of a cell's votes survive the tolerated loss of today's peers."""
 
-import math
 from typing import NamedTuple
+
+import numpy as np
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.placement.layout import Layout
-from tallynet.protocol.placement.placement import (
-    LOSS_MARGIN_DEVIATIONS,
-    TOLERATED_LOSS_PERCENT,
-    count_required_fragments,
-)
-from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
+from tallynet.protocol.placement.placement import count_required_fragments
+from tallynet.protocol.placement.redundancy import find_required_servers
+from tallynet.protocol.placement.tolerated_loss import ToleratedLoss, build_tolerated_loss
 
 
 class HolderSets(NamedTuple):
@@ -33,51 +31,36 @@ class VoteRedundancy:
     def __init__(self, layout: Layout, recently_reachable: PeerSet) -> None:
         placement = layout.placement
         servers, acceptors = placement.servers - layout.leaving, placement.registry.acceptors
+        self._members = placement.registry.table
         self._present = servers & recently_reachable  # those that count as having their disks
-        self._ring = layout.repairers
-        self._tolerated_count = len(acceptors) * TOLERATED_LOSS_PERCENT // 100
-        self._reachable_count = max(1, len((acceptors - layout.leaving) & layout.reachable))
+        self._running = servers - find_required_servers(layout)  # those report their own return
+        self._reachable_count = len((acceptors - layout.leaving) & layout.reachable)
+        self._cell_count = placement.cell_count
         # As if all of `_present` were reachable.
         ratio = len(self._present) / max(1, len(servers & layout.reachable))
-        self._cell_count = max(1, round(placement.cell_count * ratio))
-        self._slice_count = placement.slice_count
+        self._has_one_cell = round(placement.cell_count * ratio) <= 1
 
     def find_weak_cell(self, stored: HolderSets, silent: PeerSet = NO_PEERS) -> PeerSet | None:
         """Return the holders of a cell that lacks full redundancy without `silent`, if any."""
-        loss_count = self._count_cell_losses(stored.cell_count)
-        # A decision that omits the silent servers sets the same limit.
-        max_loss_count = max(1, len(self._ring - silent) * MAX_SERVER_LOSS_PERCENT // 100)
-        available = self._present - silent - stored.absent
+        present, running = self._present - silent, self._running - silent
+        loss = build_tolerated_loss(self._members, present, len(running))
         for holders in stored.cells.values():
-            count, lost_count = len(holders & available), loss_count
-            if count < len(holders):
-                # A vote can be admitted without the fragments of some holders.
-                required_count = count_required_fragments(len(holders))
-                lost_count = min(loss_count, max_loss_count) + len(holders) - required_count
-                if count < required_count:
-                    random_count = min(self._count_random_losses(count), max_loss_count)
-                    lost_count = max(lost_count, random_count)
-            if count - lost_count < stored.slice_count:
+            available = (holders & present) - stored.absent
+            count = self._count_survivors(loss, available, len(holders), stored.cell_count)
+            if count < stored.slice_count:
                 return holders
         return None
 
-    def _count_cell_losses(self, old_cell_count: int) -> int:
-        """Return how many holders of one cell the tolerated loss can take.
-
-        The loss may fall entirely on the peers of that time, which `old_cell_count` cells share.
-        """
-        cell_count = min(old_cell_count, self._cell_count)
-        server_count = len(self._ring) // cell_count
-        loss_count = min(
-            self._tolerated_count // cell_count,
-            server_count * MAX_SERVER_LOSS_PERCENT // 100,
-            server_count - self._slice_count,  # what a new round survives
-        )
-        return min(max(1, loss_count), len(self._ring) - 1)
-
-    def _count_random_losses(self, peer_count: int) -> int:
-        """Return how many of `peer_count` peers a random loss among the reachable ones can take."""
-        total, lost = self._reachable_count, min(self._tolerated_count, self._reachable_count)
-        variance = peer_count * lost * (total - lost) * max(0, total - peer_count)
-        margin = math.isqrt(LOSS_MARGIN_DEVIATIONS**2 * variance // total**3)
-        return min(peer_count * lost // total + margin, self._count_cell_losses(1))
+    def _count_survivors(
+        self, loss: ToleratedLoss, available: PeerSet, holder_count: int, cell_count: int
+    ) -> int:
+        """A vote can be admitted without the fragments of some holders, which none reports."""
+        count, admitted_count = len(available), count_required_fragments(holder_count)
+        holders = available.build_array().astype(np.int32)[None]
+        is_only_cell = self._has_one_cell or cell_count == 1
+        counts = [loss.count_survivors(holders, holder_count - admitted_count, is_only_cell)]
+        if cell_count < self._cell_count:  # the loss may take only the peers of that time
+            counts.append(count - loss.server_count // cell_count)
+        if count < admitted_count:  # the placement's margin for a random loss no longer applies
+            counts.append(count - loss.count_random_losses(count, self._reachable_count))
+        return min(counts)

@@ -19,9 +19,11 @@ from tallynet.protocol.messages.cell_log import (
 )
 from tallynet.protocol.messages.dispersal import ReceiptRequest, StoreFragments
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.redundancy import compute_storage_requirement
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import (
     CellEntry,
+    CellState,
     CellStateCache,
     check_entries,
     compute_closed_set_checksum,
@@ -56,6 +58,7 @@ class Holder:
         self._timing = environment.identity.timing
         self._disk = disk
         self._height = store.epoch.height
+        self._layout = store.epoch.layout
         self._cell = cell
         self._unlisted = cell.voters - store.epoch.ledger.voters
         self._store = store
@@ -127,9 +130,9 @@ class Holder:
             state = self._states.compute_state(log.entries)
             self._reporter.discard_votes(state)
             self._standby.set_log(state, len(log.entries))
-            if state.has_partial_entry:
+            if self._has_partial_vote(state):
                 self._report_degraded_height(self._height)
-            elif self._index in state.lacking_holders and self._fragment_deadline == math.inf:
+            elif self._may_lack_fragments(state) and self._fragment_deadline == math.inf:
                 self._fragment_deadline = self._clock.now + self._timing.ping_timeout_seconds
                 self._clock.schedule_check(self._fragment_deadline)
         self._report_last_votes()
@@ -167,15 +170,30 @@ class Holder:
         self._standby.check_timeouts(self.is_voting_ending)
         if self._clock.check_deadline(self._fragment_deadline):
             self._fragment_deadline = math.inf
-            if self._lacks_fragments():
+            state = self._states.compute_state(self._acceptor.state.log.entries)
+            if self._lacks_fragments() or self._has_partial_vote(state):
                 self._report_degraded_height(self._height)
         if self._clock.check_deadline(self._counting_time):
             self._counting_time = math.inf
             self._runner.prepare_counting()
 
+    def _has_partial_vote(self, state: CellState) -> bool:
+        """A leader of release 0.3.0 marks no entry if the cell has too little parity."""
+        if state.has_partial_entry or not state.admissions:
+            return state.has_partial_entry
+        requirement = compute_storage_requirement(self._layout, self._cell)
+        return requirement.minimum_count > len(self._cell.holders)
+
+    def _may_lack_fragments(self, state: CellState) -> bool:
+        """A leader of release 0.3.0 names no holder if the vote is on `required_fragment_count`."""
+        if not state.admissions or self._index in state.lacking_holders:
+            return self._index in state.lacking_holders
+        requirement = compute_storage_requirement(self._layout, self._cell)
+        return requirement.minimum_count > self._cell.required_fragment_count
+
     def _lacks_fragments(self) -> bool:
         state = self._states.compute_state(self._acceptor.state.log.entries)
-        if self._index not in state.lacking_holders:
+        if not self._may_lack_fragments(state):
             return False
         index = self._cell.holders.index(self._index)
         return not all(self._store.has_fragment(*vote, index) for vote in state.admissions.items())

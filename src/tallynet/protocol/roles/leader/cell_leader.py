@@ -37,7 +37,7 @@ from tallynet.protocol.messages.reports import (
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.placement import has_low_bandwidth
-from tallynet.protocol.placement.redundancy import count_required_holders
+from tallynet.protocol.placement.redundancy import compute_storage_requirement
 from tallynet.protocol.records.cell_log import (
     Admissions,
     CellEntry,
@@ -481,10 +481,11 @@ class CellLeader:
         if is_close or (batch and (is_due or not pending)):
             if is_close and not is_complete:
                 self._outbox.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
-            required_count = count_required_holders(self._epoch.layout, self._cell)
-            lacking_holders = self._tracker.find_lacking_holders(batch, required_count)
+            requirement = compute_storage_requirement(self._epoch.layout, self._cell)
+            lacking_holders = self._tracker.find_lacking_holders(batch, requirement.assumed_count)
             missed_count = len(lacking_holders & self._detector.suspected)
-            is_partial = len(self._cell.holders) - missed_count < required_count
+            stored_count = len(self._cell.holders) - missed_count
+            is_partial = bool(batch) and stored_count < requirement.minimum_count
             entry = CellEntry(batch, is_close, lacking_holders, is_partial)
             self._log.append_entry(entry, self._tracker.find_unreported_votes(batch))
 

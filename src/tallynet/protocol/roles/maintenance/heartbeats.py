@@ -90,6 +90,11 @@ class Heartbeats:
             return True
         return own.server != next(self._servers.iterate_servers(own))
 
+    def find_reachable_peers(self) -> PeerSet:
+        """Return the acceptors that the heartbeats list, if this peer serves the root."""
+        root = self._nodes.get(ROOT_NODE)
+        return NO_PEERS if root is None else self._counter.find_reachable_peers(root)
+
     def find_unreachable_peers(self) -> PeerSet:
         """Return the acceptors that no heartbeat lists, if this peer serves the root."""
         if (root := self._nodes.get(ROOT_NODE)) is None:

@@ -5,13 +5,16 @@ from msgspec.structs import replace
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.layout import build_layout
-from tallynet.protocol.placement.placement import PLACEMENT_VERSION, get_uplink_kbps
+from tallynet.protocol.placement.placement import (
+    PLACEMENT_VERSION,
+    PLACEMENT_VERSION_OF_CLUSTER_7,
+    get_uplink_kbps,
+)
+from tallynet.protocol.placement.redundancy import MAX_DRIFT_PERCENT
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.uplinks import Uplinks, decode_uplinks, encode_uplinks
+from tallynet.protocol.versions import VERSION_8
 
-# The share of the peers that may have left or returned. A live fleet misses some 5% in each round,
-# and other ones each time, which makes a drift of 10%.
-MAX_DRIFT_PERCENT = 15
 # A rebalance costs each holder of a large fleet about 100 handshakes. So corrected uplink rates
 # wait until their share of the peers, times the placement's age in heights, exceeds this.
 MAX_CORRECTION_PERCENT = 5
@@ -30,9 +33,13 @@ def plan_rebalance(
     placement, reachable = epoch.layout.placement, decision.reachable - decision.leaving
     peer_count, age = len(epoch.registry.acceptors), epoch.height + 1 - epoch.placement_height
     changed = (reachable - placement.reachable) | (placement.reachable - reachable)
+    version = PLACEMENT_VERSION
+    if settings.cluster_version < VERSION_8:
+        version = min(version, PLACEMENT_VERSION_OF_CLUSTER_7)
     if (
         decision.is_rebalance
         or placement.has_undersized_cells
+        or placement.version <= PLACEMENT_VERSION_OF_CLUSTER_7 < version
         or decision.leaving != epoch.layout.leaving
         or 100 * len(changed) > MAX_DRIFT_PERCENT * peer_count
         or 100 * len(uplinks) * age > MAX_CORRECTION_PERCENT * peer_count
@@ -46,7 +53,7 @@ def plan_rebalance(
             decision,
             uplinks=encoded_uplinks,
             is_rebalance_requested=True,
-            placement_version=PLACEMENT_VERSION,
+            placement_version=version,
         )
     return decision
 

@@ -1,14 +1,19 @@
 """The servers that answer polls, but count in full only after the next decision.
 
-Such a server has returned to a layout that needs it for full redundancy, has a new disk, or knows
-of votes that only a fold protects. While one counts as wiped, moved servers do too.
+Such a server has returned to holders or keepers that need it, has a new disk, or knows of votes
+that only a fold protects. While one counts as wiped, moved servers do too.
 """
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
+from tallynet.protocol.chain.current_keepers import find_required_keepers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.placement.redundancy import find_required_servers, has_most_holders
+from tallynet.protocol.placement.redundancy import (
+    find_required_servers,
+    find_unused_servers,
+    has_most_holders,
+)
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Checkpoint, Final
 
 # Of decisions. Partial links that last cost about one checkpoint in this many rounds.
@@ -33,7 +38,9 @@ class ReturnedServers:
         self, responders: Responders, degraded: PeerSet, is_complete: bool
     ) -> None:
         layout = self._epoch.layout
-        returned = responders.members & find_required_servers(layout)
+        if returned := responders.members & layout.absent & layout.fleet_rule.servers:
+            required = find_required_servers(layout) | find_required_keepers(self._history)
+            returned = (returned & required) | find_unused_servers(layout, returned)
         returned |= (responders.wiped | degraded) & layout.fleet_rule.servers
         if returned and not has_most_holders(layout, responders.members):
             returned = NO_PEERS

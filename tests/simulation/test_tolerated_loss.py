@@ -1,0 +1,213 @@
+"""While no status names a missing round, the disks that the tolerated loss spares have all data."""
+
+from collections import defaultdict
+from random import Random
+
+import pytest
+
+from tallynet.protocol.interface import Table
+from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.records.serialization import decode_value
+from tallynet.protocol.versions import NEWEST_VERSION, OLDEST_VERSION
+from tallynet.simulation.redundancy import wait_for_shares
+from tallynet.simulation.scenario import build_member
+from tallynet.simulation.stored_sums import read_blob_indices
+from tallynet.tally.vote_fragments import iterate_encodings
+from tests.loss_oracle import draw_absent_servers, draw_roster, list_losses
+from tests.simulation.support import (
+    FIXED_RATES,
+    admit_votes,
+    get_status,
+    list_abort_reasons,
+    list_checkpoints,
+    list_running_peers,
+    run_round,
+    start_network,
+    start_peers,
+    synchronize_unix_clocks,
+)
+
+VERSIONS = [OLDEST_VERSION, NEWEST_VERSION]
+REPAIR_SECONDS = 300
+DETECTION_SECONDS = 60
+
+
+def start_fleet(members, monkeypatch, version=NEWEST_VERSION, **settings):
+    simulation = start_network(
+        members, FIXED_RATES, cluster_version=version, straggler_timeout_seconds=2, **settings
+    )
+    synchronize_unix_clocks(simulation, monkeypatch)
+    return simulation
+
+
+def build_members(server_count, outbound_only_count, rates=(), cohorts=""):
+    return [
+        build_member(
+            index,
+            rates[index] if index < len(rates) else 0,
+            cohorts[index : index + 1],
+            index < server_count,
+        )
+        for index in range(server_count + outbound_only_count)
+    ]
+
+
+def read_fragments(simulation, round_number):
+    """Return tuples of a peer, a height and a fragment on that peer's disk."""
+    chain = simulation.chain
+    heights = [item.height for item in chain.decisions if item.round_number == round_number]
+    heights += [chain.epoch.height] * (round_number == chain.epoch.round_number)
+    return [
+        (peer, height, fragment)
+        for height in heights
+        for peer, node in simulation.nodes.items()
+        for row in node.storage.read_rows(Table.FRAGMENT, height).values()
+        for fragment in decode_value(row, list[Fragment])
+    ]
+
+
+def rebuild_votes(simulation, rows, peers):
+    """Return the voter, the height and an encoding of each vote that the disks of `peers` give."""
+    votes, rebuilt = defaultdict(dict), set()
+    for peer, height, (voter, _, index, data) in rows:
+        if peer in peers:
+            votes[voter, height][index] = data
+    for (voter, height), fragments in votes.items():
+        if len(fragments) >= (count := simulation.chain.get_epoch(height).layout.slice_count):
+            rebuilt |= {(voter, height, *item) for item in iterate_encodings(fragments, count)}
+    return rebuilt
+
+
+def check_losses(simulation, members, voters_by_round):
+    """Delete each loss from the fsynced disks, and rebuild every sum and every other vote."""
+    running, chain = set(list_running_peers(simulation)), simulation.chain
+    for round_number, voters in voters_by_round.items():
+        ledger, rows = chain.get_ledger(round_number), read_fragments(simulation, round_number)
+        unsummed = set(voters) - set(ledger.summed_voters)
+        heights = {height for _, height, (voter, *_) in rows if voter in unsummed}
+        expected = rebuild_votes(simulation, rows, simulation.nodes)
+        allows_any = all(len(chain.get_epoch(height).layout.cells) == 1 for height in heights)
+        for lost in list_losses(Random(0), members, running, allows_any):
+            survivors, description = running - lost, f"round {round_number}, {sorted(lost)}"
+            if ledger.sum is not None:
+                assert read_blob_indices(simulation, ledger.sum, survivors), description
+            rebuilt = rebuild_votes(simulation, rows, survivors) & expected
+            assert unsummed <= {voter for voter, *_ in rebuilt}, description
+
+
+def check_status(simulation, members, voters_by_round):
+    """Check the losses as soon as no status names a missing round."""
+    wait_for_shares(simulation, REPAIR_SECONDS)
+    check_losses(simulation, members, voters_by_round)
+
+
+def run_outage(simulation, absent, seconds=0):
+    """Run round 1 after `absent` have been stopped for `seconds`, and return its voters."""
+    simulation.stop_peers(absent)
+    simulation.scheduler.advance_time(seconds)
+    run_round(simulation, voters := list_running_peers(simulation))
+    simulation.scheduler.advance_time(DETECTION_SECONDS)
+    return voters
+
+
+def resume_peers(simulation, peers):
+    """Their disks are proven current, so that the restart alone causes no checkpoint."""
+    start_peers(simulation, peers)
+    simulation.scheduler.advance_time(DETECTION_SECONDS)
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize("seed", range(12))
+def test_null_status_means_that_all_data_survives(seed, version, monkeypatch):
+    random = Random(seed)
+    members = draw_roster(random, random.choice([12, 20, 30, 44]))
+    cell_size = random.choice([3, 4, 7, 96, 96])
+    simulation = start_fleet(members, monkeypatch, version, holders_per_cell=cell_size)
+    absent = draw_absent_servers(random, members)
+    voters = {1: run_outage(simulation, absent, random.choice([0, 700]))}
+    resume_peers(simulation, absent)
+    voters[2] = random.sample(range(len(members)), len(members) // 3)
+    admit_votes(simulation, voters[2])
+    check_status(simulation, members, voters)
+
+    voters[2] = range(len(members))
+    run_round(simulation, voters[2])
+    check_status(simulation, members, voters)
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_votes_survive_the_loss_of_fast_servers_beside_thin_ones(version, monkeypatch):
+    """mass-1"""
+    members = build_members(20, 24, [5_000] * 13 + [1_000] * 3 + [256] * 4)
+    simulation = start_fleet(members, monkeypatch, version)
+    admit_votes(simulation, range(13))
+    is_null = all(get_status(simulation, peer).first_missing_round is None for peer in range(20))
+
+    assert is_null == (version == NEWEST_VERSION)
+    check_status(simulation, members, {1: range(13)})
+    assert bool(list_checkpoints(simulation)) != is_null
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_votes_survive_the_loss_of_a_cohort_after_another_has_returned(version, monkeypatch):
+    """mass-2"""
+    members = build_members(12, 18, cohorts="a" * 4 + "b" * 8 + "c" * 9 + "d" * 9)
+    simulation = start_fleet(members, monkeypatch, version, holders_per_cell=4)
+    voters = run_outage(simulation, range(4))
+    resume_peers(simulation, range(4))
+    admit_votes(simulation, range(4, 12))
+
+    check_status(simulation, members, {1: voters, 2: range(4, 12)})
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize(
+    ("server_count", "outbound_only_count", "cell_size", "absent_count"),
+    [(8, 12, 3, 2), (16, 24, 96, 1)],
+)
+def test_tally_survives_the_loss_after_long_absent_servers_have_returned(
+    server_count, outbound_only_count, cell_size, absent_count, version, monkeypatch
+):
+    """core-1"""
+    members = build_members(server_count, outbound_only_count)
+    simulation = start_fleet(members, monkeypatch, version, holders_per_cell=cell_size)
+    voters = run_outage(simulation, range(absent_count), 700)
+    start_peers(simulation, range(absent_count))
+
+    check_status(simulation, members, {1: voters})
+
+
+def test_idle_network_with_one_cell_stores_its_tally_once_half_of_the_servers_return(monkeypatch):
+    """core-6"""
+    simulation = start_fleet(build_members(8, 5), monkeypatch)
+    run_outage(simulation, range(4, 8), 700)
+    start_peers(simulation, range(4, 8))
+
+    simulation.wait_until(lambda: not read_fragments(simulation, 1), REPAIR_SECONDS, "the erasure")
+
+
+@pytest.mark.parametrize("cell_size", [7, 96])
+def test_second_dropout_aborts_nothing_after_the_first_has_returned(cell_size, monkeypatch):
+    """mass-5"""
+    members = build_members(20, 0, cohorts="a" * 6 + "b" * 6 + "c" * 8)
+    simulation = start_fleet(members, monkeypatch, holders_per_cell=cell_size)
+    run_outage(simulation, range(6))
+    resume_peers(simulation, range(6))
+    assert not simulation.chain.epoch.layout.absent
+    admit_votes(simulation, range(6, 12))
+    simulation.stop_peers(range(6, 12))
+
+    assert len(run_round(simulation, list_running_peers(simulation)).counted) == 20
+    assert not list_abort_reasons(simulation)
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_vote_without_a_twelfth_of_its_fragments_survives_the_loss(version, monkeypatch):
+    members = build_members(12, 18)
+    simulation = start_fleet(members, monkeypatch, version)
+    cut = simulation.cut_off_peers([simulation.chain.epoch.layout.cells[0].holders[-1]])
+    admit_votes(simulation, [29])
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(DETECTION_SECONDS)
+
+    check_status(simulation, members, {1: [29]})
