@@ -9,19 +9,9 @@ SERVER_COUNT = 12
 LEAVING_SERVER = SERVER_COUNT - 1
 ROUND_COUNT = 20
 ROUND_INTERVAL_SECONDS = 1
-# Only `pytest.fail` is expected, so a failed check of the simulator still fails the test.
-STARVED_REMOVAL = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="hang-820: each absence restarts the handover"
-)
 
 
-@pytest.mark.parametrize(
-    "stopped_servers",
-    [
-        pytest.param([2], id="same_server"),
-        pytest.param(range(2, 10), id="different_servers", marks=STARVED_REMOVAL),
-    ],
-)
+@pytest.mark.parametrize("stopped_servers", [[2], range(2, 10)], ids=["same", "different"])
 def test_removal_applies_although_each_round_lacks_one_server(stopped_servers):
     simulation = start_network(SERVER_COUNT, FIXED_RATES)
     for _ in range(3):

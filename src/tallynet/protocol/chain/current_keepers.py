@@ -19,12 +19,14 @@ def get_remaining_servers(history: History) -> PeerSet:
 
 
 def get_current_keepers(history: History) -> Keepers:
-    """A short absence moves no fragment, unless a leaving server waits for its successors."""
-    epoch, servers = history.epoch, get_remaining_servers(history)
-    if len(servers) > MAX_WHOLE_COPY_COUNT:
-        present = epoch.layout.reachable if epoch.layout.leaving else history.recently_reachable
-        servers = (servers & present) or servers
-    return _build_group(history, servers)
+    """A short absence moves no fragment, unless a removal would leave the others too few."""
+    layout, servers = history.epoch.layout, get_remaining_servers(history)
+    if len(servers) <= MAX_WHOLE_COPY_COUNT:
+        return _build_group(history, servers)
+    keepers = _build_group(history, (servers & history.recently_reachable) or servers)
+    if layout.leaving and not _allows_removal(history, keepers):
+        return _build_group(history, (servers & layout.reachable) or servers)
+    return keepers
 
 
 def get_writing_keepers(history: History) -> Keepers:
@@ -57,6 +59,15 @@ def has_too_few_keepers(history: History) -> bool:
     keepers = get_current_keepers(history)
     is_reduced = keepers.servers != get_remaining_servers(history)
     return is_reduced and not _survives_loss(history, keepers, len(keepers.servers))
+
+
+def _allows_removal(history: History, keepers: Keepers) -> bool:
+    """Return whether the shares of the reachable `keepers` can replace those of leaving servers."""
+    if history.epoch.settings.cluster_version < VERSION_8:
+        return False
+    absent = keepers.servers & history.epoch.layout.absent
+    is_single = len(absent) <= 1 and len(keepers.servers) > MAX_WHOLE_COPY_COUNT
+    return is_single or not keepers.find_essential_keepers(absent)
 
 
 def _survives_loss(history: History, keepers: Keepers, running_count: int) -> bool:
