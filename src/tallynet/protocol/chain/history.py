@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache, partial, reduce
 
+from tallynet.consensus.messages import Incarnations
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.ledger_snapshots import LedgerSnapshots
 from tallynet.protocol.chain.reachability import RecentReachability
@@ -17,7 +18,7 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Removal, Settings
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.placement.layout import Layout, build_layout, get_proposer_offset
-from tallynet.protocol.placement.placement import build_placement
+from tallynet.protocol.placement.placement import MINIMUM_CELL_SIZE, build_placement
 from tallynet.protocol.placement.released_layout import ReleasedLayout
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
 from tallynet.protocol.records.batch import Batch, Sum
@@ -32,6 +33,7 @@ from tallynet.protocol.records.decision import (
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.ledger import Ledger, apply_decision
 from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.versions import VERSION_8
 
 CHAIN_TAG_BYTES = 4  # two chains have the same tag at one height in 4 billion
 CACHED_TAG_COUNT = 8
@@ -75,9 +77,31 @@ class Epoch:
         return build_task_graph(self.settings, self.layout, bool(self.ledger.voters))
 
     @property
-    def names_incarnations(self) -> bool:
-        """Whether this height's decision names those of all acceptors."""
-        return len(self.registry.acceptors) <= MAX_NAMED_ACCEPTOR_COUNT
+    def named_acceptors(self) -> PeerSet:
+        """Those whose incarnations this height's decision names, as far as it knows them."""
+        registry = self.registry
+        if len(registry.acceptors) <= MAX_NAMED_ACCEPTOR_COUNT:
+            return registry.acceptors
+        return registry.servers if self.names_servers else NO_PEERS
+
+    @property
+    def names_servers(self) -> bool:
+        """Whether it does so for all servers, since the next layout may have a cell of three."""
+        return self.settings.cluster_version >= VERSION_8 and (
+            len(self.registry.servers) <= MAX_NAMED_ACCEPTOR_COUNT
+            or self.settings.holders_per_cell <= MINIMUM_CELL_SIZE + 1
+            or self.layout.placement.cell_holder_count <= MINIMUM_CELL_SIZE
+        )
+
+    def select_named(self, incarnations: Incarnations) -> Incarnations:
+        named = self.named_acceptors
+        return tuple(pair for pair in incarnations if pair[0] in named)
+
+    def needs_incarnation(self, holder: int) -> bool:
+        """Return whether two quorums of the cell of `holder` can share only that one."""
+        cell = self.layout.get_cell(holder)
+        is_small = cell is not None and len(cell.holders) == MINIMUM_CELL_SIZE
+        return is_small and self.settings.cluster_version >= VERSION_8
 
     @property
     def aborted_heights(self) -> range:

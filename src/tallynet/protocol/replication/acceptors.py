@@ -60,11 +60,11 @@ class DurableAcceptor:
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         if request.ballot.counter > MAX_BALLOT_COUNTER:
             raise RemoteProtocolError(f"the ballot counter is {request.ballot.counter}")
-        responder = self._freshness.describe_responder(self._epoch)
+        responder = self._freshness.describe_responder(self._epoch, self._log_name == CELL_LOG)
         state, reply = apply_request(self.state, request, responder)
         if self._log_name == FLEET_LOG and not isinstance(request, Accept):
             incarnations = self._freshness.list_incarnations(self._epoch)
-            self._confirmed.update(request.confirmed if self._epoch.names_incarnations else ())
+            self._confirmed.update(self._epoch.select_named(request.confirmed))
             confirmed = tuple(sorted(self._confirmed.items()))
             reply = msgspec.structs.replace(reply, incarnations=incarnations, confirmed=confirmed)
         if state != self.state:

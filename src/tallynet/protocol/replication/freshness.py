@@ -8,7 +8,8 @@ height above h, so this one is fresh for all of those. `FreshnessReply` reports 
 In a small network, each decision also names one *incarnation* of each acceptor: a series of
 processes whose driver has proved that each took over the disk of the last. At the next height, that
 incarnation is fresh even after a restart, and no other is. So of two processes with one key, one
-counts as restarted, and two quorums still share an acceptor that remembers both.
+counts as restarted, and two quorums still share an acceptor that remembers both. A cell of three
+needs the same, so a larger network that can have one names the incarnations of its servers.
 """
 
 import math
@@ -108,7 +109,7 @@ class Freshness:
             return AcceptorStatus.FRESH
         return AcceptorStatus.WIPED if height <= self._wiped_height else AcceptorStatus.RESTARTED
 
-    def describe_responder(self, epoch: Epoch) -> Responders:
+    def describe_responder(self, epoch: Epoch, is_cell_log: bool = False) -> Responders:
         """Return this peer as its acceptor's reply has it, which concerns only that one's rows."""
         height, record = epoch.height, self._record
         if (status := self.get_acceptor_status(height)) is AcceptorStatus.WIPED:
@@ -117,12 +118,14 @@ class Freshness:
         if (named := epoch.incarnations.get(self._index, default)) is not None:
             is_named = named == record.incarnation
             status = AcceptorStatus.FRESH if is_named else AcceptorStatus.RESTARTED
+        elif is_cell_log and epoch.needs_incarnation(self._index):
+            status = AcceptorStatus.RESTARTED
         return Responders.from_member(self._index, status)
 
     def list_incarnations(self, epoch: Epoch) -> Incarnations:
         """Return this acceptor's if a decision may name it. A recovery names every lost disk."""
         is_lost = epoch.height <= self._wiped_height
-        is_listed = epoch.names_incarnations or is_lost
+        is_listed = self._index in epoch.named_acceptors or is_lost
         return ((self._index, self._record.incarnation),) if is_listed else ()
 
     def describe_disk(self, epoch: Epoch) -> str:

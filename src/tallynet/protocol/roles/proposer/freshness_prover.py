@@ -41,29 +41,27 @@ class FreshnessProver:
         self._incarnations.update(incarnations)
         # A poll can confirm a process that does not answer it.
         self.restarted |= PeerSet.from_indices(peer for peer, _ in incarnations)
-        return incarnations if self._epoch.names_incarnations else ()
+        return self._epoch.select_named(incarnations)
 
     def list_incarnations(self, leader: Leader, is_recovery: bool) -> Incarnations:
         """Return those for the decision. A poll skips a process that has only just started."""
-        polled = leader.incarnations
-        if self._epoch.names_incarnations:
-            polled = {
-                **self._epoch.incarnations,
-                **leader.confirmed,
-                **self._incarnations,
-                **polled,
-            }
-        elif not is_recovery:
-            return ()
-        acceptors = self._epoch.registry.acceptors
-        return tuple(sorted(pair for pair in polled.items() if pair[0] in acceptors))
+        epoch, polled = self._epoch, leader.incarnations
+        known = {**epoch.incarnations, **leader.confirmed, **self._incarnations, **polled}
+        named = dict(epoch.select_named(tuple(known.items()))) | (polled if is_recovery else {})
+        return tuple(sorted(pair for pair in named.items() if pair[0] in epoch.registry.acceptors))
 
     def list_joining_incarnations(
         self, joins: tuple[Member, ...], nonces: tuple[int, ...]
     ) -> Incarnations:
         """A process that the decision registers takes its nonce as its incarnation."""
-        pairs = zip(joins, nonces, strict=True) if self._epoch.names_incarnations else ()
-        return tuple((member.index, nonce) for member, nonce in pairs if not member.is_intermittent)
+        epoch = self._epoch
+        names_all = epoch.named_acceptors == epoch.registry.acceptors
+        return tuple(
+            (member.index, nonce)
+            for member, nonce in zip(joins, nonces, strict=True)
+            if not member.is_intermittent
+            and (names_all or (epoch.names_servers and member.is_dialable))
+        )
 
     def handle_poll_quorum(
         self, responders: Responders, is_complete: bool, has_confirmations: bool

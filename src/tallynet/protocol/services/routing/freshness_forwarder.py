@@ -102,8 +102,7 @@ class FreshnessForwarder:
                 level.sent_number = requests.last_number
                 peers = requests.collect_peers(after_number=0 if is_repeat else old_number)
                 nonce = level.base_nonce + level.sent_number
-                is_named = self._history.epoch.names_incarnations
-                incarnations = requests.collect_incarnations() if is_named else ()
+                incarnations = self._history.epoch.select_named(requests.collect_incarnations())
                 self._outbox.send_message(
                     recipient, FreshnessRequest(height, nonce, next_index, peers, incarnations)
                 )
