@@ -108,6 +108,19 @@ def test_blob_survives_the_loss_of_the_servers_that_are_not_long_absent(seed):
         assert WHOLE in surviving or len(b"".join(surviving)) >= DATA_FRAGMENT_COUNT
 
 
+@pytest.mark.parametrize("version", [2, PLACEMENT_VERSION])
+def test_random_loss_takes_a_vote_of_small_cells_only_with_all_of_its_holders(version):
+    rates = [5_000] * 9 + [1_000] * 21  # the fastest 30% have no variance
+    members = [Member(i, b"", "", 0, rate, accepts_inbound=i < 21) for i, rate in enumerate(rates)]
+    layout, random = build_layout(members, (), version, holders_per_cell=7), Random(0)
+    losses = [set(random.sample(range(30), 9)) for _ in range(1_000)]
+
+    for cell in layout.cells:
+        counts = {len(set(cell.holders) - lost) for lost in losses} - {0}
+        is_reported = compute_storage_requirement(layout, cell).minimum_count > len(cell.holders)
+        assert is_reported == (min(counts) < cell.slice_count) == (version == 2)
+
+
 @pytest.mark.parametrize("outbound_only_percent", [0, 60])
 @pytest.mark.parametrize("rates", [[0], MOBILE_RATES])
 @pytest.mark.parametrize("seed", range(5))

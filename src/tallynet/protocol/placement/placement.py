@@ -252,6 +252,7 @@ class Placement:
             slice_count = loss.count_survivors(holders, missing_count, plan.cell_count == 1)
             if MAX_EXPANSION * slice_count >= plan.holder_count:
                 break
+        slice_count = min(slice_count, loss.count_random_survivors(plan.minimum_holder_count))
         loss = ToleratedLoss(self.members, present, len(self.servers))
         missing_count = plan.holder_count - count_required_fragments(plan.holder_count)
         count = loss.count_survivors(holders, missing_count, plan.cell_count == 1)

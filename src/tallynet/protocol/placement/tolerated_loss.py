@@ -19,6 +19,8 @@ TOLERATED_LOSS_PERCENT = 30  # of the registered acceptors
 MAX_SERVER_LOSS_PERCENT = 75  # where servers are scarce, the loss is at most this share of them
 # A loss hits the cells unevenly. Each survives this many standard deviations above its share.
 LOSS_MARGIN_DEVIATIONS = 5
+# The same for a random loss. With 5, a cell of 100 holders could not have 50 slices.
+RANDOM_MARGIN_DEVIATIONS = 4
 
 Indices = NDArray[np.int32]
 Mask = NDArray[np.bool_]  # by ordinal; see `MemberTable`
@@ -101,7 +103,13 @@ class ToleratedLoss:
         ordinals = self._members.peers.searchsorted(holders).astype(np.int32)
         counts = [item.count_survivors(ordinals, missing_count) for item in self._selections]
         counts.append(stored_count - max(1, self._count_largest_cohort(ordinals)))
+        counts.append(self.count_random_survivors(holders.shape[1]))
         return max(minimum, min(counts))
+
+    def count_random_survivors(self, holder_count: int) -> int:
+        """It is at least 1: a cell of a few holders can do no more than store whole copies."""
+        arguments = (len(self._members), self.peer_count, holder_count, RANDOM_MARGIN_DEVIATIONS)
+        return max(1, holder_count - min(_bound_sample(*arguments), self.server_count))
 
     def count_random_losses(self, holder_count: int, running_count: int) -> int:
         """Return how many of `holder_count` peers a random loss among `running_count` can take."""
@@ -145,11 +153,13 @@ class ToleratedLoss:
         return int(counts.max(initial=0))
 
 
-def _bound_sample(population: int, lost_count: int, sample_count: int) -> int:
+def _bound_sample(
+    population: int, lost_count: int, sample_count: int, deviations: int = LOSS_MARGIN_DEVIATIONS
+) -> int:
     """Return the hypergeometric mean plus the margin. Integers give every peer the same result."""
     # The variance, times the square of `population`.
     variance = sample_count * lost_count * (population - lost_count) * (population - sample_count)
-    margin = math.isqrt(LOSS_MARGIN_DEVIATIONS**2 * variance // max(1, population - 1))
+    margin = math.isqrt(deviations**2 * variance // max(1, population - 1))
     return min((sample_count * lost_count + margin) // population, sample_count, lost_count)
 
 
