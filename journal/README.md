@@ -154,6 +154,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Changing the task of a running network](decisions/task-changes.md)
 - [A change of the task must not strand a fleet](decisions/tasks-on-phones.md)
 - [Half of the timeouts, one health record and one request](decisions/timeouts.md)
+- [One tolerated loss](decisions/tolerated-loss.md)
 - [Transport and process](decisions/transport.md)
 - [Servers keep the connections of phones that vanish silently](decisions/vanished-phones.md)
 - [The cost of a visit](decisions/visits.md)
@@ -214,9 +215,11 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [clients-5: a phone was stranded on a recovery's list](bugs/clients-5-stranded-between-lists.md)
 - [clients-11: the backup of a phone lacked its labels](bugs/clients-11-backup-omits-labels.md)
 - [clients-14: after a recovery, `backlog` skipped the last final round](bugs/clients-14-backlog-skips-the-last-round.md)
+- [core-1: long-absent servers returned without a share of any tally](bugs/core-1-returned-servers-keep-no-share.md)
 - [core-2: erased votes stayed readable in the database file](bugs/core-2-erased-votes-in-pages.md)
 - [core-3: a superseded sum of one vote outlived the erasure](bugs/core-3-superseded-sum-keeps-vote.md)
 - [core-4: a slow backup postponed the erasure until the next commit](bugs/core-4-backup-postpones-erasure.md)
+- [core-6: an idle network with one cell never erased its votes](bugs/core-6-idle-network-keeps-votes.md)
 - [design-5: an exception in a phone's read or job ended the gateway](bugs/design-5-read-of-a-phone-ends-its-gateway.md)
 - [design-6: each inquiry reloaded every unsummed height on every server](bugs/design-6-inquiry-reloads-every-height.md)
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
@@ -457,6 +460,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [learners-17: `task publish` refuses a task with its own tokenizer](bugs/learners-17-publish-refuses-an-own-tokenizer.md)
 - [limits-1: a large tally ended each proposer in turn](bugs/limits-1-large-manifest-ends-proposers.md)
 - [limits-4: a permission for an index of 10,000,000 or more was refused](bugs/limits-4-permission-of-a-high-index.md)
+- [mass-1: the fastest 30% took a tally that had "full redundancy"](bugs/mass-1-fastest-servers-hold-everything.md)
+- [mass-2: with several cells, returned servers held no votes](bugs/mass-2-returned-servers-hold-no-votes.md)
+- [mass-5: a second dropout aborted the attempt](bugs/mass-5-second-dropout-aborts.md)
+- [mass-6: three losses of acknowledged votes that had not been traced](bugs/mass-6-votes-lost-in-leads.md)
 - [min-1: a cut-off 20% of the registry finalized the open round](bugs/min-1-minority-finalizes.md)
 - [min-2: after a removal, a cut-off minority finalized round after round](bugs/min-2-minority-by-removals.md)
 - [min-3: losing 3 of 5 servers stalled the other 70%](bugs/min-3-dead-servers-stall-the-fleet.md)
@@ -632,3 +639,4 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-571: a phone refused a vector that it had sent, and the round counted it](bugs/vote-571-phone-refused-a-vector-that-it-had-sent.md)
 - [vote-701: a lost answer to a presence request leaves a running phone out](bugs/vote-701-lost-presence-answer-ends-the-lease.md)
 - [vote-763: a corrupt vote has the intact ones of its cell abandoned](bugs/vote-763-corrupt-vote-takes-its-cell-along.md)
+- [vote-d17: two processes with one key dropped a vote in a cell of three](bugs/vote-d17-duplicated-key-in-a-cell-of-three.md)

@@ -17,7 +17,7 @@ from tests.simulation.support import (
     submit_votes,
 )
 
-PEER_COUNT, SERVER_COUNT, PROBE_COUNT, CLASS_COUNT = 50, 16, 2_000, 500
+PEER_COUNT, SERVER_COUNT, PROBE_COUNT, CLASS_COUNT = 50, 20, 2_000, 500
 CONTEXTS = np.random.default_rng(0).integers(60, size=PROBE_COUNT)
 
 

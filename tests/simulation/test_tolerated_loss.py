@@ -111,7 +111,6 @@ def run_outage(simulation, absent, seconds=0):
 
 
 def resume_peers(simulation, peers):
-    """Their disks are proven current, so that the restart alone causes no checkpoint."""
     start_peers(simulation, peers)
     simulation.scheduler.advance_time(DETECTION_SECONDS)
 
@@ -186,16 +185,17 @@ def test_idle_network_with_one_cell_stores_its_tally_once_half_of_the_servers_re
     simulation.wait_until(lambda: not read_fragments(simulation, 1), REPAIR_SECONDS, "the erasure")
 
 
-@pytest.mark.parametrize("cell_size", [7, 96])
-def test_second_dropout_aborts_nothing_after_the_first_has_returned(cell_size, monkeypatch):
+@pytest.mark.parametrize(("cell_size", "absent_count"), [(7, 6), (96, 8)])
+def test_second_dropout_aborts_nothing_after_the_first_has_returned(
+    cell_size, absent_count, monkeypatch
+):
     """mass-5"""
-    members = build_members(20, 0, cohorts="a" * 6 + "b" * 6 + "c" * 8)
+    members = build_members(20, 0, cohorts="a" * 6 + "b" * 8 + "c" * 6)
     simulation = start_fleet(members, monkeypatch, holders_per_cell=cell_size)
-    run_outage(simulation, range(6))
-    resume_peers(simulation, range(6))
-    assert not simulation.chain.epoch.layout.absent
-    admit_votes(simulation, range(6, 12))
-    simulation.stop_peers(range(6, 12))
+    run_outage(simulation, range(absent_count))
+    resume_peers(simulation, range(absent_count))
+    admit_votes(simulation, range(14, 20))
+    simulation.stop_peers(range(14, 20))
 
     assert len(run_round(simulation, list_running_peers(simulation)).counted) == 20
     assert not list_abort_reasons(simulation)

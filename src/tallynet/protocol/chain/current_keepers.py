@@ -9,7 +9,7 @@ from tallynet.protocol.placement.keepers import (
     build_keepers,
     compute_keeper_loss,
 )
-from tallynet.protocol.placement.tolerated_loss import build_tolerated_loss
+from tallynet.protocol.placement.tolerated_loss import count_lost_servers
 from tallynet.protocol.records.registry import compute_fraction
 from tallynet.protocol.versions import VERSION_8
 
@@ -45,11 +45,29 @@ def find_required_keepers(history: History) -> PeerSet:
     if not (history.last_final_round or history.recorded_sums):
         return NO_PEERS
     servers, keepers = get_remaining_servers(history), get_current_keepers(history)
-    absent = servers - keepers.servers
-    is_large = len(keepers.servers) > MAX_SMALL_GROUP_SIZE  # otherwise each server is a keeper
-    if absent and is_large and _survives_loss(history, keepers, len(servers)):
+    if (absent := servers - keepers.servers) and (
+        is_storage_majority(history, len(keepers.shares))
+        and _survives_loss(history, keepers, len(servers))
+    ):
         return NO_PEERS
     return absent
+
+
+def find_essential_keepers(history: History, silent: PeerSet) -> PeerSet:
+    """Return the silent keepers if the others lack full redundancy.
+
+    A server that is no keeper may have returned, which raises the loss.
+    """
+    keepers = get_current_keepers(history)
+    if not (peers := silent & PeerSet.from_indices(keepers.shares)):
+        return NO_PEERS
+    running = get_remaining_servers(history) - find_required_keepers(history) - silent
+    return NO_PEERS if _survives_loss(history, keepers, max(2, len(running)), silent) else peers
+
+
+def is_storage_majority(history: History, keeper_count: int) -> bool:
+    """Otherwise the few servers that a writer reaches would have the only copies of a blob."""
+    return 2 * keeper_count > min(MAX_SMALL_GROUP_SIZE, len(get_remaining_servers(history)))
 
 
 def has_too_few_keepers(history: History) -> bool:
@@ -67,14 +85,20 @@ def _allows_removal(history: History, keepers: Keepers) -> bool:
         return False
     absent = keepers.servers & history.epoch.layout.absent
     is_single = len(absent) <= 1 and len(keepers.servers) > MAX_WHOLE_COPY_COUNT
-    return is_single or not keepers.find_essential_keepers(absent)
+    running_count = max(2, len(keepers.servers - absent))
+    return is_single or _survives_loss(history, keepers, running_count, absent)
 
 
-def _survives_loss(history: History, keepers: Keepers, running_count: int) -> bool:
-    registry, count = history.epoch.registry, len(keepers.servers)
-    percent = compute_keeper_loss(registry, keepers.servers).server_percent
-    max_count = build_tolerated_loss(registry.table, keepers.servers, running_count).server_count
-    return keepers.survives_loss(min(compute_fraction(count, percent), max_count))
+def _survives_loss(
+    history: History, keepers: Keepers, running_count: int, silent: PeerSet = NO_PEERS
+) -> bool:
+    """A small group survives the loss of any servers, and a large one that of a random part."""
+    registry, present = history.epoch.registry, keepers.servers - silent
+    lost_count = count_lost_servers(len(registry.acceptors), running_count)
+    if len(present) > MAX_SMALL_GROUP_SIZE:
+        percent = compute_keeper_loss(registry, keepers.servers).server_percent
+        lost_count = min(lost_count, compute_fraction(len(present), percent))
+    return keepers.survives_loss(lost_count, silent)
 
 
 def _build_group(history: History, servers: PeerSet) -> Keepers:

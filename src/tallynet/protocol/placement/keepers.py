@@ -21,7 +21,6 @@ from tallynet.protocol.placement.tolerated_loss import (
     TOLERATED_LOSS_PERCENT,
     build_tolerated_loss,
     count_lost_peers,
-    count_lost_servers,
 )
 from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, FRAGMENT_INDICES, WHOLE
 from tallynet.protocol.records.registry import Registry, compute_fraction
@@ -45,10 +44,6 @@ class KeeperLoss(NamedTuple):
         return count_lost_peers(self.acceptor_count)
 
     def count_lost_servers(self, server_count: int) -> int:
-        """A small group survives a loss that takes only servers."""
-        max_count = count_lost_servers(self.acceptor_count, server_count)
-        if server_count <= MAX_SMALL_GROUP_SIZE:
-            return max_count
         lost_count = compute_fraction(server_count, self.server_percent)
         return min(lost_count, server_count * MAX_SERVER_LOSS_PERCENT // 100)
 
@@ -87,16 +82,6 @@ class Keepers:
         server_count = len(self.servers if len(peers) == len(self.shares) else peers)
         keeper_count, share_size = _plan_group(server_count, self._loss)
         return _assign_indices(peers[:keeper_count], share_size, self.shares)
-
-    def find_essential_keepers(self, silent: PeerSet) -> PeerSet:
-        """Return the silent keepers if the others alone lack full redundancy.
-
-        That is the tolerated loss, but at least one and at most three quarters of the servers left.
-        """
-        if not (peers := silent & PeerSet.from_indices(self.shares)):
-            return NO_PEERS
-        lost_count = max(1, self._loss.count_lost_servers(len(self.servers - silent)))
-        return NO_PEERS if self.survives_loss(lost_count, silent) else peers
 
     def survives_loss(self, lost_count: int, silent: PeerSet = NO_PEERS) -> bool:
         """Return whether a blob survives the loss of `silent` and of `lost_count` other servers."""

@@ -30,8 +30,8 @@ MAX_KBPS = 8_000
 LOW_BANDWIDTH_KBPS = 512  # a slower peer holds nothing while there are enough others
 # With fewer holders, losing 30% of the peers could mean losing half of the holders.
 MINIMUM_HOLDER_PERCENT = 75
-# In holders for each slice. If the tolerated loss needs more, all servers become holders, and then
-# the cells become larger.
+# In holders for each slice. If the tolerated loss needs more, the cells become larger. If that does
+# not suffice, the low-bandwidth servers become holders too.
 MAX_EXPANSION = 8
 # Up to this expansion, the parity also covers the larger loss after the absent servers' return.
 MAX_EXPANSION_WITH_ABSENCES = 10
@@ -129,7 +129,7 @@ class Placement:
             settings.probe_count,
         )
         if version >= 3:
-            plan, max_slice_count = self._plan_for_loss(settings, plan, strata)
+            plan, max_slice_count = self._plan_for_loss(settings, candidate_count, strata)
         self.cell_count, self.cell_holder_count = plan
         # A cell may shrink to this size if it has no replacement for an unreachable holder.
         self.minimum_holder_count = plan.minimum_holder_count
@@ -241,12 +241,13 @@ class Placement:
         return max(min(preferred_count, fast_count), 3 * preferred_count // 4, sender_count)
 
     def _plan_for_loss(
-        self, settings: Settings, preferred: _CellPlan, strata: NDArray[np.int64]
+        self, settings: Settings, candidate_count: int, strata: NDArray[np.int64]
     ) -> tuple[_CellPlan, int]:
         """Return the cells, and the most slices with which their votes survive the loss."""
         present = self.servers & self.reachable
         loss = ToleratedLoss(self.members, present, len(present))
-        for plan in (preferred, *_iterate_larger_plans(settings, max(1, len(present)))):
+        counts = dict.fromkeys((candidate_count, max(1, len(present))))
+        for plan in (plan for count in counts for plan in _iterate_plans(settings, count)):
             holders = self._arrange_holders(plan, strata)
             missing_count = plan.holder_count - count_required_fragments(plan.minimum_holder_count)
             slice_count = loss.count_survivors(holders, missing_count, plan.cell_count == 1)
@@ -311,14 +312,13 @@ def _plan_cells(settings: Settings, candidate_count: int, version: int) -> _Cell
     return _CellPlan(cell_count, candidate_count // cell_count)
 
 
-def _iterate_larger_plans(settings: Settings, server_count: int) -> Iterator[_CellPlan]:
-    """Yield plans in which all servers are holders. A loss hits fewer cells more evenly."""
-    plan = _plan_cells(settings, server_count, PLACEMENT_VERSION)
-    yield plan
-    cell_count, minimum_cell_count = plan.cell_count, -(-server_count // MAX_CELL_SIZE)
+def _iterate_plans(settings: Settings, candidate_count: int) -> Iterator[_CellPlan]:
+    """Yield the plan of `settings`, and then ones with fewer cells, which a loss hits evenly."""
+    yield (plan := _plan_cells(settings, candidate_count, PLACEMENT_VERSION))
+    cell_count, minimum_cell_count = plan.cell_count, -(-candidate_count // MAX_CELL_SIZE)
     while cell_count > minimum_cell_count:
         cell_count = max(minimum_cell_count, 3 * cell_count // 4)
-        yield _CellPlan(cell_count, server_count // cell_count)
+        yield _CellPlan(cell_count, candidate_count // cell_count)
 
 
 def _accumulate_slowest(uplink_bits: NDArray[np.int32]) -> NDArray[np.int32]:

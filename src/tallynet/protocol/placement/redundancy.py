@@ -11,6 +11,7 @@ from tallynet.protocol.placement.layout import Cell, Layout
 from tallynet.protocol.placement.tolerated_loss import (
     ToleratedLoss,
     build_tolerated_loss,
+    count_lost_peers,
     count_lost_servers,
 )
 
@@ -43,14 +44,18 @@ def find_required_servers(layout: Layout) -> PeerSet:
 
 
 def find_unused_servers(layout: Layout, running: PeerSet) -> PeerSet:
-    """Return the absent servers of `running` if they are many.
+    """Return the absent servers of `running` if they are many, and a cell needs them.
 
-    The tolerated loss could otherwise take most holders of a cell, which aborts the attempt.
+    A loss of 30% of the servers could otherwise take half of its holders, which aborts the attempt.
     """
     servers = layout.fleet_rule.servers - layout.leaving
     returned = servers & layout.absent & running
     is_many = len(returned) > 1 and 100 * len(returned) > MAX_DRIFT_PERCENT * len(servers)
-    return returned if is_many else NO_PEERS
+    # Among several cells, such a loss is uneven.
+    is_exposed = len(layout.cells) > 1 or 2 * count_lost_peers(len(servers)) >= len(
+        layout.repairers
+    )
+    return returned if is_many and is_exposed else NO_PEERS
 
 
 def has_most_holders(layout: Layout, peers: PeerSet) -> bool:

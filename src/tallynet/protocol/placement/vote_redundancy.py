@@ -42,8 +42,9 @@ class VoteRedundancy:
 
     def find_weak_cell(self, stored: HolderSets, silent: PeerSet = NO_PEERS) -> PeerSet | None:
         """Return the holders of a cell that lacks full redundancy without `silent`, if any."""
-        present, running = self._present - silent, self._running - silent
-        loss = build_tolerated_loss(self._members, present, len(running))
+        # The disk of the last server that answers can be lost too.
+        running_count = max(len(self._running - silent), min(2, len(self._running)))
+        loss = build_tolerated_loss(self._members, present := self._present - silent, running_count)
         for holders in stored.cells.values():
             available = (holders & present) - stored.absent
             count = self._count_survivors(loss, available, len(holders), stored.cell_count)

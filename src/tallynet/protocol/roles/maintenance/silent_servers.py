@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.chain.current_keepers import get_current_keepers
+from tallynet.protocol.chain.current_keepers import find_essential_keepers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
@@ -102,8 +102,6 @@ class SilentServers:
         if not silent:
             return None, NO_PEERS
         candidates = [self._votes.find_essential_holders(silent)]
-        if history.recorded_sums and (
-            keepers := get_current_keepers(history).find_essential_keepers(silent)
-        ):
+        if history.recorded_sums and (keepers := find_essential_keepers(history, silent)):
             candidates.insert(0, (min(history.recorded_sums), keepers))
         return min(filter(None, candidates), key=lambda item: item[0], default=(None, NO_PEERS))
