@@ -215,6 +215,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [clients-5: a phone was stranded on a recovery's list](bugs/clients-5-stranded-between-lists.md)
 - [clients-11: the backup of a phone lacked its labels](bugs/clients-11-backup-omits-labels.md)
 - [clients-14: after a recovery, `backlog` skipped the last final round](bugs/clients-14-backlog-skips-the-last-round.md)
+- [clients-22: an update of the application strands a Java keyboard](bugs/clients-22-update-drops-the-task-of-the-state.md)
+- [clients-24: a slow learner with a bridge fails at a switch](bugs/clients-24-bridge-vote-uses-the-next-tasks-classes.md)
+- [clients-26: learners of feature vectors report readiness, and fail at the switch](bugs/clients-26-ready-learner-cannot-follow.md)
+- [clients-27: a long-lived Java keyboard overwrites what another has learned](bugs/clients-27-java-keyboard-overwrites-newer-state.md)
 - [core-1: long-absent servers returned without a share of any tally](bugs/core-1-returned-servers-keep-no-share.md)
 - [core-2: erased votes stayed readable in the database file](bugs/core-2-erased-votes-in-pages.md)
 - [core-3: a superseded sum of one vote outlived the erasure](bugs/core-3-superseded-sum-keeps-vote.md)

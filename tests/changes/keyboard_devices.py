@@ -174,7 +174,7 @@ class JavaDevice(_Device):
     def run_visit(self, backlog=None):
         """Return its output and its errors."""
         command = [*self._command, "visit", str(backlog or 0)]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        result = subprocess.run(command, input="", capture_output=True, text=True, check=False)
         return result.stdout + result.stderr
 
     def enroll(self):
@@ -193,7 +193,9 @@ class JavaDevice(_Device):
         if crash_point is not None:
             command = [*self._command, "visit", str(backlog or 0)]
             with contextlib.suppress(subprocess.TimeoutExpired):  # it is then killed
-                subprocess.run(command, capture_output=True, timeout=0.5 + crash_point / 20)
+                subprocess.run(
+                    command, input=b"", capture_output=True, timeout=0.5 + crash_point / 20
+                )
         assert "VOTED" in (output := self.run_visit(backlog)).split(), output
 
     def _is_round_known(self, number):

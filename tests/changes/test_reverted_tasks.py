@@ -1,5 +1,7 @@
 """Keyboards across reverts, cancellations and gaps. `KeyboardFleet` checks each of their votes."""
 
+import shutil
+
 import pytest
 
 from tallynet.client import Client
@@ -147,9 +149,44 @@ def test_java_keyboard_deletes_the_file_of_a_cancelled_task(keyboard_fleet, java
     fleet.publish_task("B")
     fleet.run_round(is_ready=False)
     fleet.run_round(phone, is_ready=False)
-    assert len(list(phone.directory.glob("task-" + "?" * 64))) == 1
+    assert len(list(phone.directory.glob("task-" + "?" * 64))) == 2
     fleet.switch_task("C")
 
     fleet.run_round(phone)
 
     assert len(list(phone.directory.glob("task-" + "?" * 64))) == 1
+
+
+def test_java_keyboard_survives_an_update_that_ships_another_task(keyboard_fleet, java_command):
+    fleet = keyboard_fleet
+    (phone := fleet.create_java_device(java_command)).enroll()
+    fleet.run_round(phone)
+    shutil.copy(fleet.get_task_path("B"), phone.directory / "shared.task")
+
+    fleet.run_round(phone)
+
+    phone.check_model()
+
+
+def test_java_keyboard_downloads_a_damaged_task_again(keyboard_fleet, java_command):
+    fleet = keyboard_fleet
+    (phone := fleet.create_java_device(java_command)).enroll()
+    fleet.switch_task("B")
+    fleet.run_round(phone)
+    (path,) = phone.directory.glob("task-" + "?" * 64)
+    path.write_bytes(path.read_bytes()[1:])
+    assert "is damaged" in phone.run_visit()
+
+    fleet.run_round(phone)
+
+    phone.check_model()
+
+
+def test_new_learner_does_not_vote_beyond_its_last_round(keyboard_fleet, tmp_path):
+    fleet, task = keyboard_fleet, keyboard_fleet.tasks["B"]
+    fleet.switch_task("B")
+    keyboard, path = Keyboard(task, fleet.trainer.text_path), tmp_path / "new.npz"
+
+    TrainingLoop(keyboard, task, fleet.client, path, timeout_seconds=30).run_until(1)
+
+    assert fleet.client.get_status().vote == "none"

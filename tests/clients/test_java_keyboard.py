@@ -67,3 +67,29 @@ def test_phone_votes_like_a_python_keyboard_and_learns_the_fleets_slang(
             previous = result
     words = run_program([*command, "at dinner", "b"]).split()
     assert words == next(keyboard.suggest_words(["at dinner"], 3, "b")) and "Bob" in words
+
+
+def test_long_lived_application_keeps_what_another_one_has_learned(
+    tmp_path, monkeypatch, network, java_command, run_java_phone
+):
+    task = create_task(tmp_path)
+    results = run_rounds(create_keyboards(tmp_path, task, ["Bob\n" * 2] * 3), 3)
+    monkeypatch.setattr(mock_network, "TASK", network_task := task.create_settings().task)
+    monkeypatch.setattr(mock_network, "generate_vector", lambda number: results[number - 1].labels)
+    phone = JavaPhone(tmp_path / "phone", network_task, java_command, run_java_phone)
+    network.enroll_phone(phone)
+    task.write_file(phone.directory / "shared.task")
+    write_file(phone.directory, "messages.txt", "good\n")
+    command = [*java_command, "KeyboardPhone", phone.directory]
+    driver_command = [*java_command, "KeyboardDriver", phone.directory, "visit", "0"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+
+    with subprocess.Popen(driver_command, text=True, **pipes) as driver:
+        assert driver.stdout.readline() == "VOTED\n"
+        for number in (1, 2):
+            network.decide_round(number, is_final=True)
+        assert run_program(command) == "VOTED\n"
+        network.decide_round(3, is_final=True)
+        assert driver.communicate("\n")[0] == "VOTED\n"
+
+    assert "Bob" in run_program([*command, "", "b"]).split()

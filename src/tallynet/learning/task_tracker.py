@@ -3,6 +3,7 @@
 Such a file is stored beside the checkpoint before the checkpoint names its task.
 """
 
+import contextlib
 import copy
 import glob
 import hashlib
@@ -17,9 +18,10 @@ from tallynet.learning.checkpoint import (
     read_matching_checkpoint,
     read_task_digest,
 )
+from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Learner, MigratingLearner, ScheduledLearner, State
 from tallynet.learning.learner_calls import adapt_learner, wrap_learner_errors
-from tallynet.learning.task import BaseTask
+from tallynet.learning.task import BaseTask, Task
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 
 _NAME_LENGTH = 16
@@ -65,7 +67,9 @@ class TaskTracker:
 
     def add_file(self, task_digest: str, content: bytes) -> None:
         """Store the file of a published task, or raise `UnusableTaskError`."""
-        self._decode_task(task_digest, content)
+        task = self._decode_task(task_digest, content)
+        if isinstance(self._learner, FeatureLearner) and isinstance(task, Task):
+            self._check_migration(self._learner, task)
         replace_file(self._locate_file(task_digest), content, PUBLIC_FILE_MODE)
 
     def change_task(self, task_digest: str, first_round: int | None) -> None:
@@ -119,7 +123,21 @@ class TaskTracker:
             with wrap_learner_errors(self._learner, "change_task", first_round or 0):
                 self.task = task  # first, so that a rollback after a failure changes it back
                 self._learner.change_task(task, first_round)
-            self.steps = adapt_learner(self._learner, task, has_checkpoint=True)
+                self.steps = adapt_learner(self._learner, task, has_checkpoint=True)
+
+    def _check_migration(self, learner: FeatureLearner, task: Task) -> None:
+        """If its classes or columns do not fit `task`, only `change_task` can make them fit."""
+        assert isinstance(learner, MigratingLearner)
+        with contextlib.suppress(ValueError):
+            return copy.copy(learner).check_task(task, has_checkpoint=True)
+        try:
+            (trial := copy.deepcopy(learner)).change_task(task, None)
+            trial.check_task(task, has_checkpoint=True)
+        except Exception as error:
+            raise UnusableTaskError(
+                f"{type(learner).__name__} cannot use the task {task.compute_digest()}: after "
+                f"`change_task` on a copy, {type(error).__name__}: {error}"
+            ) from error
 
     def delete_older_files(self, task_digest: str) -> None:
         """Call it once the checkpoint has that task, and no round to learn needs a stored file.

@@ -121,7 +121,11 @@ class TrainingLoop:
         with lock_checkpoint(self._checkpoint.path):
             self._checkpoint.synchronize_learner()
             final_round = self._get_last_final_round()
+            previous_round = self.completed_round
             self._follow_task()
+            if last_round is not None and previous_round < last_round <= self.completed_round:
+                labels = np.full(self.task.probe_count, ABSTAIN, np.int32)  # it has skipped them
+                return RoundOutcome(self._rounds.get_final_record(last_round), labels, None, 0)
             first_round = self.completed_round + 1
             return self._complete_rounds(
                 first_round, max(first_round, last_round or 0), final_round
@@ -327,7 +331,8 @@ class TrainingLoop:
             return np.full(bridge.probe_count if bridge else 0, ABSTAIN, np.int32)
         previous_labels = self._fetch_labels(round_number - 1).labels if round_number > 1 else None
         status = self._rounds.get_ready_status(self.completed_round + 1)
-        layout = VoteLayout(task_vote, status.class_count, status.slice_count)
+        class_count = self.task.create_settings().class_count  # the status may have the next task's
+        layout = VoteLayout(task_vote, class_count, status.slice_count)
         with wrap_learner_errors(self._learner, "get_rows", round_number):
             return bridge.create_vote(self._mergeable, round_number, previous_labels, layout)
 

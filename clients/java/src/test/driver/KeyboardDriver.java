@@ -3,6 +3,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.util.List;
+import java.util.Scanner;
 import org.tallynet.keyboard.Keyboard;
 import org.tallynet.keyboard.KeyboardApplication;
 import org.tallynet.keyboard.KeyboardTask;
@@ -11,8 +12,8 @@ import org.tallynet.voter.Phone;
 import org.tallynet.voter.Task;
 
 /**
- * {@code DIRECTORY visit BACKLOG} runs one visit, where 0 is no limit. {@code DIRECTORY suggest
- * PREFIX MESSAGE...} prints a line of suggestions for each message.
+ * {@code DIRECTORY visit BACKLOG} runs one visit, and another for each line of its input; 0 is no
+ * limit. {@code DIRECTORY suggest PREFIX MESSAGE...} prints a line of suggestions for each message.
  */
 public final class KeyboardDriver extends KeyboardApplication {
     private final Path directory;
@@ -44,6 +45,9 @@ public final class KeyboardDriver extends KeyboardApplication {
         }
         if (!arguments[2].equals("0")) phone.setBacklog(Integer.parseInt(arguments[2]));
         System.out.println(phone.runVisit(application, 120_000));
+        for (Scanner input = new Scanner(System.in); input.hasNextLine(); input.nextLine()) {
+            System.out.println(phone.runVisit(application, 120_000));
+        }
     }
 
     @Override

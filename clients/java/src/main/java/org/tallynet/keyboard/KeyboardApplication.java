@@ -16,7 +16,6 @@ public abstract class KeyboardApplication implements Application {
     private final TaskStore tasks;
     private KeyboardTask openTask;
     private int probeCount; // of the open round
-    private Keyboard keyboard; // null unless it equals the stored state
 
     /** The keyboard begins with {@code task}, and follows the network to each published one. */
     protected KeyboardApplication(File directory, KeyboardTask task) {
@@ -38,7 +37,7 @@ public abstract class KeyboardApplication implements Application {
 
     @Override
     public void acceptLabels(Labels labels) throws IOException {
-        Keyboard changed = takeKeyboard();
+        Keyboard changed = readKeyboard();
         if (labels.roundNumber > changed.getLastRound()) { // a call can be repeated
             if (hasTask(labels.task)) {
                 changeTask(changed, tasks.readTask(labels.task.taskDigest));
@@ -47,7 +46,7 @@ public abstract class KeyboardApplication implements Application {
                 changed.skipRound(labels.roundNumber, labels.task.taskDigest);
             }
         }
-        storeKeyboard(changed);
+        writeState(changed);
     }
 
     @Override
@@ -73,11 +72,11 @@ public abstract class KeyboardApplication implements Application {
 
     @Override
     public int[] computeVote(int roundNumber) throws IOException {
-        Keyboard changed = takeKeyboard();
+        Keyboard changed = readKeyboard();
         changeTask(changed, openTask);
         changed.setMessages(readMessages());
         int[] vote = changed.createVote(roundNumber, probeCount);
-        storeKeyboard(changed);
+        writeState(changed);
         return vote;
     }
 
@@ -88,9 +87,9 @@ public abstract class KeyboardApplication implements Application {
 
     @Override
     public void discardRounds(int firstRound) throws IOException {
-        Keyboard changed = takeKeyboard();
+        Keyboard changed = readKeyboard();
         changed.discardRounds(firstRound);
-        storeKeyboard(changed);
+        writeState(changed);
     }
 
     private void changeTask(Keyboard changed, KeyboardTask task) throws IOException {
@@ -100,13 +99,7 @@ public abstract class KeyboardApplication implements Application {
         tasks.deleteOtherFiles(task.getDigest());
     }
 
-    /** After an exception, the next call reads the stored state again. */
-    private Keyboard takeKeyboard() throws IOException {
-        Keyboard taken = keyboard == null ? readKeyboard() : keyboard;
-        keyboard = null;
-        return taken;
-    }
-
+    /** Nothing is cached, since another object or process may have visited in between. */
     private Keyboard readKeyboard() throws IOException {
         byte[] state;
         synchronized (KeyboardApplication.class) { // the file refuses a second thread
@@ -119,12 +112,8 @@ public abstract class KeyboardApplication implements Application {
         return Keyboard.decodeState(task, WordSegmenter.PLATFORM, state);
     }
 
-    private void storeKeyboard(Keyboard changed) throws IOException {
-        writeState(changed);
-        keyboard = changed;
-    }
-
     private void writeState(Keyboard changed) throws IOException {
+        tasks.storeTask(changed.getTask()); // an update of the application may ship another one
         byte[] state = changed.encodeState();
         synchronized (KeyboardApplication.class) {
             try (DurableFile file = DurableFile.open(directory, STATE_NAME)) {

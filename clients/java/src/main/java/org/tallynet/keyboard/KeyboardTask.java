@@ -28,18 +28,21 @@ public final class KeyboardTask {
     final Spelling spelling;
     final NgramTable[] publicTables = new NgramTable[Schedule.MAXIMUM_ORDER + 1];
     final double[] wordFrequencies;
+    final byte[] encodedFile;
     private final String digest;
 
     /** @throws IllegalArgumentException if {@code file} is damaged, or of another format */
     public static KeyboardTask decodeFile(byte[] file) {
         try {
-            return new KeyboardTask(MessagePackReader.decodeMap(file));
+            return new KeyboardTask(file.clone());
         } catch (BufferUnderflowException | ClassCastException error) {
             throw new IllegalArgumentException("file is not a keyboard task", error);
         }
     }
 
-    private KeyboardTask(Map<?, ?> file) {
+    private KeyboardTask(byte[] encodedFile) {
+        this.encodedFile = encodedFile;
+        Map<?, ?> file = MessagePackReader.decodeMap(encodedFile);
         if (!Long.valueOf(3).equals(file.get("format_version"))) {
             throw new IllegalArgumentException(
                     "the task has format " + file.get("format_version") + "; expected 3");

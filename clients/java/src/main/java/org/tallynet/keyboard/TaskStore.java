@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.logging.Logger;
 import org.tallynet.voter.DurableFile;
 
-/** The task that an application ships, and the files of those that the network has published. */
+/** The task that an application ships, and the files of those that the keyboard needs. */
 final class TaskStore {
     private static final Logger LOGGER = Logger.getLogger("org.tallynet.keyboard");
 
@@ -37,6 +37,15 @@ final class TaskStore {
             LOGGER.warning("cannot use the task " + digest + ": " + error.getMessage());
             return;
         }
+        writeFile(digest, content);
+    }
+
+    /** Call it before the stored keyboard names {@code task}. */
+    void storeTask(KeyboardTask task) throws IOException {
+        if (!locateFile(task.getDigest()).exists()) writeFile(task.getDigest(), task.encodedFile);
+    }
+
+    private void writeFile(String digest, byte[] content) throws IOException {
         synchronized (TaskStore.class) { // the file refuses a second thread
             try (DurableFile file = DurableFile.open(directory, locateFile(digest).getName())) {
                 file.replaceContent(content);
@@ -54,6 +63,9 @@ final class TaskStore {
             }
             try (DurableFile file = DurableFile.open(directory, locateFile(digest).getName())) {
                 return cached = KeyboardTask.decodeFile(file.readContent());
+            } catch (DurableFile.DamagedException error) {
+                Files.delete(locateFile(digest).toPath()); // so that the next visit downloads it
+                throw error;
             }
         }
     }

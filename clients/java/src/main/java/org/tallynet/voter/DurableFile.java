@@ -23,6 +23,15 @@ public final class DurableFile implements Closeable {
     private static final Set<Path> OPEN_PATHS =
             Collections.newSetFromMap(new ConcurrentHashMap<Path, Boolean>());
 
+    /** The content does not match its checksum. */
+    public static final class DamagedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        DamagedException(Path path) {
+            super(path + " is damaged: its checksum does not match");
+        }
+    }
+
     private final Path path;
     private FileChannel lockChannel;
 
@@ -69,7 +78,7 @@ public final class DurableFile implements Closeable {
         byte[] content = Arrays.copyOf(bytes, size);
         byte[] checksum = Arrays.copyOfRange(bytes, size, bytes.length);
         if (!Arrays.equals(Crypto.computeHash(content), checksum)) {
-            throw new IOException(path + " is damaged: its checksum does not match");
+            throw new DamagedException(path);
         }
         // The previous process may have been killed between its rename and its fsync.
         syncDirectory(path.getParent());
