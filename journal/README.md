@@ -464,6 +464,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [learners-17: `task publish` refuses a task with its own tokenizer](bugs/learners-17-publish-refuses-an-own-tokenizer.md)
 - [limits-1: a large tally ended each proposer in turn](bugs/limits-1-large-manifest-ends-proposers.md)
 - [limits-4: a permission for an index of 10,000,000 or more was refused](bugs/limits-4-permission-of-a-high-index.md)
+- [limits-5: confirmations loaded hundreds of old heights in one event](bugs/limits-5-old-heights-block-the-event-loop.md)
+- [limits-6: phones that returned late got four confirmations a second](bugs/limits-6-late-phones-share-four-reads.md)
 - [mass-1: the fastest 30% took a tally that had "full redundancy"](bugs/mass-1-fastest-servers-hold-everything.md)
 - [mass-2: with several cells, returned servers held no votes](bugs/mass-2-returned-servers-hold-no-votes.md)
 - [mass-5: a second dropout aborted the attempt](bugs/mass-5-second-dropout-aborts.md)

@@ -180,6 +180,61 @@ def test_first_confirmations_load_no_closed_set(work, monkeypatch):
     assert not counts["vote stores"]
 
 
+@pytest.fixture
+def load_counts(monkeypatch):
+    """The vote stores that each server has loaded, by the time of the event."""
+    counts, add_store = Counter(), HeightStates._add_store
+
+    def count_store(states, *arguments):
+        counts[states, states._clock.now] += 1
+        add_store(states, *arguments)
+
+    monkeypatch.setattr(HeightStates, "_add_store", count_store)
+    return counts
+
+
+def test_confirmations_of_many_small_batches_load_a_few_in_each_event(load_counts, monkeypatch):
+    monkeypatch.setattr(vote_id_index, "MAX_LOADED_BATCH_COUNT", 2)
+    fleet = run_round_of_many_heights()
+    load_counts.clear()
+
+    participations = fleet.confirm_result(fleet.phones[:300:10], 1)
+
+    assert all(any(item.vote_id) for item in participations)
+    assert max(load_counts.values()) == 2
+
+
+def test_repair_of_vote_ids_loads_a_few_heights_in_each_event(load_counts, monkeypatch):
+    monkeypatch.setattr(repair_vote_ids, "LOADED_HEIGHTS_PER_STEP", 2)
+    fleet = run_round_of_many_heights()
+    expected = dict(fleet.simulation.nodes[0].storage.tables[Table.VOTE_IDS])
+    fleet.simulation.stop_peers([0])
+    fleet.simulation.wipe_peer(0)
+    load_counts.clear()
+
+    start_peers(fleet.simulation, [0])
+    fleet.advance_time(60)
+
+    states = fleet.get_peer(0)._height_states
+    assert fleet.simulation.nodes[0].storage.tables[Table.VOTE_IDS] == expected
+    assert max(count for key, count in load_counts.items() if key[0] is states) <= 5
+
+
+def test_replay_computes_the_retention_a_fixed_number_of_times_for_each_decision(monkeypatch):
+    fleet, counts = Fleet(server_count=3, phone_count=6), Counter()
+    for round_number in range(1, 9):
+        fleet.run_round(round_number)
+        fleet.advance_time(40)
+    peer, get_round = fleet.get_peer(0), History.first_retained_round.fget
+    assert len(peer._history.recorded_sums) == 8
+    counter = property(lambda history: counts.update([history.height]) or get_round(history))
+    monkeypatch.setattr(History, "first_retained_round", counter)
+
+    History(peer._history._genesis, peer._disk)
+
+    assert len(set(counts.values())) == 1
+
+
 def test_start_reads_no_archived_vote_ids_unless_a_row_is_lost(work):
     fleet = run_round_of_many_heights()
     rows = fleet.simulation.nodes[0].storage.tables[Table.VOTE_IDS]

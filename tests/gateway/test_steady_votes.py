@@ -133,16 +133,7 @@ def test_checkpoint_far_below_the_quorum_elects_no_labels():
     assert all(result.subject_height < result.height for result in results)
 
 
-@pytest.mark.parametrize(
-    "final_round_count",
-    [
-        INDEXED_ROUND_COUNT,
-        pytest.param(
-            INDEXED_ROUND_COUNT + 1,
-            marks=pytest.mark.xfail(strict=True, reason="zone-cut: older vote ids have no index"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("final_round_count", [INDEXED_ROUND_COUNT, INDEXED_ROUND_COUNT + 1])
 def test_phones_that_return_together_can_confirm_the_round_of_their_votes(final_round_count):
     fleet = Fleet(server_count=3, phone_count=210)
     returning_count = 2 * COLD_READ_BURST + 10  # above the burst of all clients together

@@ -2,10 +2,13 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tallynet.consensus.peer_set import CHUNK_BITS, PeerSet
+from tallynet.consensus.peer_set import CHUNK_BITS, MAX_PEER_INDEX, PeerSet
+from tallynet.protocol.chain import registries as registries_module
+from tallynet.protocol.chain import table_history
 from tallynet.protocol.chain.registries import Registries
 from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
@@ -73,7 +76,10 @@ def check_registry(registry, members, expired):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_each_height_has_the_members_of_the_reference(seed):
+def test_each_height_has_the_members_of_the_reference(seed, monkeypatch):
+    monkeypatch.setattr(table_history, "CHANGES_PER_SEGMENT", 1 + seed)
+    monkeypatch.setattr(registries_module, "MIN_INDICES_PER_SNAPSHOT", 1)
+    monkeypatch.setattr(PeerSet, "byte_count", 5 * seed)
     reference, disk, decisions, expected = Reference(seed), Disk(EmptyStorage()), {}, {}
     registries = Registries(GENESIS, disk, decisions.__getitem__)
     for height in range(1, 16):
@@ -91,6 +97,34 @@ def test_each_height_has_the_members_of_the_reference(seed):
     restarted.restore_rows()
     for height, state in expected.items():
         check_registry(restarted.build_registry(height), *state)
+        assert restarted.get_member_count(height) == len(state[0])
+
+
+def test_old_registry_needs_a_bounded_part_of_the_chain(monkeypatch):
+    """Each decision enrolls 100 phones with high indices, and removes one."""
+    monkeypatch.setattr(registries_module, "MIN_INDICES_PER_SNAPSHOT", 1_000)
+    decisions, read_heights, array_sizes, start = {}, [], [], MAX_PEER_INDEX - 30_000
+
+    def read_decision(height):
+        read_heights.append(height)
+        return decisions[height]
+
+    registries = Registries(GENESIS, Disk(EmptyStorage()), read_decision)
+    for height in range(1, 200):
+        changes = PhoneChanges({}, PeerSet(), PhoneBatch(start + 100 * height, bytes(6_500)))
+        fields = (PeerSet(), (), (Removal(start + 100 * height - 1),))
+        decisions[height] = Decision(height, b"", 0, 0, Bootstrap(), *fields, phones=changes)
+        registries.add_decision(decisions[height])
+    registries.build_registry(200)
+    unique, from_mask = np.unique, PeerSet.from_mask
+    monkeypatch.setattr(np, "unique", lambda a, **k: array_sizes.append(len(a)) or unique(a, **k))
+    monkeypatch.setattr(PeerSet, "from_mask", lambda a: array_sizes.append(len(a)) or from_mask(a))
+
+    for height in range(190, 2, -7):
+        read_heights.clear()
+        assert len(registries.build_registry(height).members) == 3 + 99 * (height - 1)
+        assert len(read_heights) < table_history.CHANGES_PER_SEGMENT
+    assert max(array_sizes) <= CHUNK_BITS
 
 
 def test_batch_with_the_index_of_another_device_is_refused():

@@ -412,7 +412,7 @@ class History:
         for number in range(first_retained_round - 1, self.first_retained_round):
             self._sum_heights.pop(number, None)
             self._later_heights.pop(number, None)
-        self._index_sums(decision)
+        self._index_sums(decision, range(first_retained_round, self.first_retained_round))
         self._index_renewal(decision)
         if decision.resets_codec:
             heights = self._reset_heights.setdefault(self.last_final_round + 1, [])
@@ -428,10 +428,10 @@ class History:
         if decision.is_rebalance:
             self._placement_heights.append(self.height)
 
-    def _index_sums(self, decision: Decision) -> None:
+    def _index_sums(self, decision: Decision, expired_rounds: range) -> None:
         sums = self.recorded_sums
         sums |= {item.round_number: item for item in decision.stored}
-        for number in sums.keys() & self._sum_heights.keys() & set(decision.voided_sums):
+        for number in {n for n in decision.voided_sums if n in sums and n in self._sum_heights}:
             height = min(self._sum_heights.pop(number), self.get_last_height(number))
             if (earlier := self.get_ledger(number).sum) is None:
                 del sums[number]
@@ -439,8 +439,9 @@ class History:
                 sums[number], self._sum_heights[number] = earlier, height
         if self._ledger.sum is None:  # an abort may have dropped it
             sums.pop(self._ledger.round_number, None)
-        for number in [number for number in sums if number < self.first_retained_round]:
-            del sums[number]
+        for number in (*expired_rounds, *(item.round_number for item in decision.stored)):
+            if number < expired_rounds.stop:
+                sums.pop(number, None)
         if lost := self.lost_rounds.union(decision.lost_rounds):
             lost.difference_update(item.round_number for item in decision.stored)
             self.lost_rounds = {number for number in lost if number >= self.first_retained_round}
@@ -470,6 +471,9 @@ class History:
             if decision.is_recovery or not remaining & decision.reachable:
                 peers = previous
         self.unsigned_leaving_peers = peers - signed
+
+    def get_member_count(self, height: int) -> int:
+        return self._registries.get_member_count(height)
 
     def build_registry(self, height: int) -> Registry:
         return self._registries.build_registry(height)

@@ -53,6 +53,10 @@ class MemberTable(Mapping[int, Member]):
         self._acceptor_table: MemberTable | None = None
 
     @cached_property
+    def removed_peers(self) -> PeerSet:
+        return PeerSet.from_array(np.fromiter(self.removed, np.int32))
+
+    @cached_property
     def cohorts(self) -> Mapping[str, PeerSet]:
         names = enumerate(self.cohort_names)
         return {name: self.build_set(self.cohort_numbers == number) for number, name in names}

@@ -67,7 +67,7 @@ class Registry:
         self.table = members
         self._phones = phones
         self.removed = members.removed
-        removed = PeerSet.from_indices(self.removed)
+        removed = members.removed_peers
         self.expired = phones.expired - removed
         self.indices = (members.indices | phones.enrolled) - phones.expired - removed
         # The peers that are not intermittent. They decide, and only they can have a role.

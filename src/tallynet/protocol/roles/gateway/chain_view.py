@@ -6,6 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.clock import Clock
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.genesis import Member
 from tallynet.protocol.replication.finality import Finality
@@ -46,11 +47,11 @@ class ChainView:
     """Its methods need a server list. A `round_number` must be decided, unless noted."""
 
     def __init__(
-        self, disk: Disk, history: History, finality: Finality, states: HeightStates
+        self, clock: Clock, disk: Disk, history: History, finality: Finality, states: HeightStates
     ) -> None:
         self._history = history
         self._finality = finality
-        self.vote_ids = VoteIdIndex(history, states)
+        self.vote_ids = VoteIdIndex(clock, history, states)
         self.admitted_phones = AdmittedPhones(disk, history)
         # A decision grows with the fleet, so no request may decode or hash one.
         self._decision_hashes = {0: NO_DIGEST}  # by round
@@ -114,7 +115,8 @@ class ChainView:
 
     def is_listed(self, round_number: int, voter: int) -> bool:
         """Return whether a decision lists a vote of `voter`. The round may be the open one."""
-        return voter in self._history.get_ledger(round_number).voters
+        is_cached = self.vote_ids.old_ids.find_vote_id(round_number, voter) is not None
+        return is_cached or voter in self._history.get_ledger(round_number).voters
 
     def find_result(self, round_number: int, is_final: bool) -> Result | None:
         """Return None if the round, which may be any, is not decided or not final here."""
@@ -180,7 +182,7 @@ class ChainView:
             final.labels_digest,
             final.count_exponents_digest or NO_DIGEST,
             len(final.participants),
-            len(self._history.build_registry(decision.height).members),
+            self._history.get_member_count(decision.height),
             self.get_task(round_number),
             *self._history.keyring.settings.find_task_files(round_number),
         )

@@ -99,7 +99,7 @@ class Gateway:
                 return "this server is catching up"
             return "this server reaches no quorum" if lacks_quorum() else ""
 
-        view = ChainView(disk, history, finality, height_states)
+        view = ChainView(environment.clock, disk, history, finality, height_states)
         evidence = Evidence(disk, history, view)
         tunnel = Tunnel(environment, detector, random, history, key)
         self._collector = collector = CertificateCollector(

@@ -273,8 +273,9 @@ class Routes:
             self._outbox.notify_progress()  # the driver logs a contradiction
         if round_number > self._history.last_final_round:
             raise RefusalError("unavailable", f"round {round_number} is not decided on this server")
-        if round_number < self._view.vote_ids.first_round:  # its vote ids are not in memory
+        if self._view.vote_ids.is_cold_read(round_number, voter):
             self._results.limit_cold_read(round_number, voter)
+            self._view.vote_ids.fetch_vote_id(round_number, voter)  # for the rest of its batch
         if confirmation.decision_hash != (expected := self._view.get_decision_hash(round_number)):
             message = f"the decision_hash of round {round_number} is {expected.hex()}"
             raise RefusalError("other_result", message)

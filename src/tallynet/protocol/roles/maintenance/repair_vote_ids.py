@@ -16,10 +16,11 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.repairers import VOTE_ID_REPLICA_COUNT, iterate_vote_id_replicas
 from tallynet.protocol.roles.maintenance.repair_backfill import Backfill
+from tallynet.protocol.roles.maintenance.repair_budget import MIN_POLL_INTERVAL_SECONDS
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
-IDS_PER_STEP = 10_000
+IDS_PER_STEP, LOADED_HEIGHTS_PER_STEP = 10_000, 8
 
 
 class VoteIdRepair(Backfill):
@@ -106,6 +107,8 @@ class VoteIdRepair(Backfill):
 
     def _get_silent_sources(self, number: int) -> PeerSet | None:
         silent = NO_PEERS
+        if not all(map(self._height_states.is_loaded, self._find_missing_voters(number))):
+            return None
         for store, cells in self._list_missing_cells(number):
             for cell in cells:
                 if (peers := store.get_silent_sources(cell)) is None:
@@ -158,6 +161,12 @@ class VoteIdRepair(Backfill):
         return missing
 
     def _list_missing_cells(self, number: int) -> Iterator[tuple[VoteStore, list[Cell]]]:
+        """A store stays loaded during its search, so repeated calls reach every height."""
+        load_count = 0
         for height, voters in self._find_missing_voters(number).items():
+            is_loaded = self._height_states.is_loaded(height)
+            if not is_loaded and (load_count := load_count + 1) > LOADED_HEIGHTS_PER_STEP:
+                self._clock.schedule_check(self._clock.now + MIN_POLL_INTERVAL_SECONDS)
+                continue
             store = self._height_states.get_store(height)
             yield store, [cell for cell in store.epoch.layout.cells if cell.voters & voters]

@@ -136,6 +136,10 @@ class HeightStates:
             self._tunnel,
         )
 
+    def is_loaded(self, height: int) -> bool:
+        """Otherwise `get_store` builds an epoch, and reads the height's index of fragments."""
+        return height in self._stores
+
     def get_store(self, height: int) -> VoteStore:
         history, expiry = self._history, self._clock.now + self._timing.demand_lease_seconds
         self._expiries[height] = max(expiry, self._expiries.get(height, expiry))
