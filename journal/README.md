@@ -224,6 +224,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [core-3: a superseded sum of one vote outlived the erasure](bugs/core-3-superseded-sum-keeps-vote.md)
 - [core-4: a slow backup postponed the erasure until the next commit](bugs/core-4-backup-postpones-erasure.md)
 - [core-6: an idle network with one cell never erased its votes](bugs/core-6-idle-network-keeps-votes.md)
+- [core-21: a repaired database hid the loss of a task's file](bugs/core-21-salvage-hides-lost-task-file.md)
+- [core-22: one unreadable blob file made a tally unreadable on every peer](bugs/core-22-unreadable-blob-blocks-reads.md)
 - [design-5: an exception in a phone's read or job ended the gateway](bugs/design-5-read-of-a-phone-ends-its-gateway.md)
 - [design-6: each inquiry reloaded every unsummed height on every server](bugs/design-6-inquiry-reloads-every-height.md)
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
@@ -493,6 +495,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [operator-15: `cluster recover` on a healthy network made phones discard their votes](bugs/operator-15-needless-recovery-list.md)
 - [operator-16: a command that had timed out could not be repeated](bugs/operator-16-repeated-order-is-refused.md)
 - [operator-17: a peer could not start while a backup was reading its database](bugs/operator-17-start-during-backup.md)
+- [operator-22: a slow backup had neither the votes nor their sum](bugs/operator-22-slow-backup-lacks-sum.md)
+- [operator-24: a backup copied a damaged blob](bugs/operator-24-backup-copies-damaged-blob.md)
 - [ops-1: revoking a duplicate removed the registered device](bugs/ops-1-revoking-duplicate-removes-other.md)
 - [ops-2: `keys rotate` replaced a link to the operator key](bugs/ops-2-rotation-replaces-link.md)
 - [ops-3: a failed key command had taken effect without saying so](bugs/ops-3-failed-key-command.md)

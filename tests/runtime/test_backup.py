@@ -7,6 +7,7 @@ import itertools
 import os
 import shutil
 import stat
+import subprocess
 import sys
 
 import pytest
@@ -281,3 +282,55 @@ async def test_backup_fails_if_a_blob_is_damaged(peer_path, tmp_path):
     arguments = ("peer", "backup", peer_path, tmp_path / "backup")
     assert f"{path} is damaged" in await asyncio.to_thread(run_command, *arguments, exit_code=1)
     assert not (tmp_path / "backup").exists()
+
+
+PAUSED_BACKUP_SCRIPT = """
+import os, sys
+from pathlib import Path
+from tallynet.runtime import backup
+
+scan_directory, connect_database, counts = os.scandir, backup.connect_database, {}
+
+def pause(name, call_number):
+    counts[name] = counts.get(name, 0) + 1
+    if counts[name] == call_number:
+        print(flush=True)
+        input()
+
+def scan_after_pause(path):
+    if str(path) == f"{sys.argv[1]}/state/blobs":
+        pause("listing", 2)
+    return scan_directory(path)
+
+def connect_after_pause(*arguments, **options):
+    pause("connection", 1)
+    return connect_database(*arguments, **options)
+
+os.scandir, backup.connect_database = scan_after_pause, connect_after_pause
+backup.back_up_peer(*map(Path, sys.argv[1:]))
+"""
+
+
+def start_process(command):
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+
+@run_async
+async def test_slow_backup_has_the_sum_that_its_database_names(peer_path, tmp_path):
+    """operator-22. A sum is stored after the first copy of the blobs, and is replaced."""
+    command = [sys.executable, "-c", PAUSED_BACKUP_SCRIPT, peer_path, tmp_path / "backup"]
+    with open_peer(peer_path) as storage:
+        await write_batch(storage, WriteBatch({Key(Table.BLOB, 1, b"0"): b""}, {}))
+        with start_process(command) as process:
+            for height in (1, 2):
+                assert process.stdout.readline()
+                name, old_name = b"%d" % height, b"%d" % (height - 1)
+                rows = {Key(Table.BLOB, 1, name): b"sum", Key(Table.DECISION, height): name}
+                deletions = {Key(Table.BLOB, 1, old_name)}
+                await write_batch(storage, WriteBatch(rows, {}, deletions=deletions))
+                process.stdin.write(b"\n")
+                process.stdin.flush()
+    assert process.returncode == 0
+    with open_peer(tmp_path / "backup") as storage:
+        name = storage.read_row(Key(Table.DECISION, 2)) or storage.read_row(Key(Table.DECISION, 1))
+        assert storage.read_row(Key(Table.BLOB, 1, name)) == b"sum"

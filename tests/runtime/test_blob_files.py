@@ -79,7 +79,10 @@ async def test_damaged_blob_is_found_by_its_read_and_can_be_written_again(tmp_pa
     assert not list(tmp_path.glob("damaged-*"))
 
 
-@pytest.mark.parametrize(("code", "is_kept"), [(errno.EMFILE, True), (errno.EIO, False)])
+@pytest.mark.parametrize(
+    ("code", "is_kept"),
+    [(errno.EMFILE, True), (errno.EIO, False), (errno.EBADMSG, False), (errno.EACCES, False)],
+)
 @run_async
 async def test_only_a_failing_device_makes_a_blob_count_as_lost(
     tmp_path, monkeypatch, code, is_kept
@@ -103,3 +106,15 @@ async def test_deleted_files_are_found_without_a_read(tmp_path, name, expected_n
         assert storage.list_names(Table.BLOB, 1) == expected_names
         assert bool(storage.list_names(Table.BLOB, 2)) == bool(name)
         assert not storage.discard_missing_blobs()
+
+
+@run_async
+async def test_blob_is_listed_again_once_its_read_error_has_passed(tmp_path, monkeypatch):
+    await store_rows(tmp_path)
+    with open_database(tmp_path) as storage:
+        with monkeypatch.context() as patch:
+            fail_reads(patch, errno.EIO)
+            assert storage.read_row(LATER) is None
+            assert not storage.discard_missing_blobs()
+        assert storage.discard_missing_blobs()
+        assert storage.read_row(LATER) == ROWS[LATER]

@@ -278,3 +278,17 @@ def test_phones_repeat_the_confirmations_that_all_servers_have_lost(
     simulation.wait_until(
         lambda: get_status(simulation, 0).last_final_round == 1, 300, "the confirmations"
     )
+
+
+def test_server_that_cannot_read_its_blobs_blocks_no_read(monkeypatch):
+    """core-22. It answers pings, but no request for a blob."""
+    simulation = start_network(9)
+    run_round(simulation, range(9))
+    simulation.scheduler.advance_time(60)
+    for server in range(9):
+        store = simulation.nodes[server].process.peer._blobs.store
+        with monkeypatch.context() as patch:
+            patch.setattr(store, "read_fragments", lambda *_: None)
+            for reader in (server, (server + 1) % 9):
+                read_tally(simulation, reader, 1)
+        simulation.scheduler.advance_time(30)

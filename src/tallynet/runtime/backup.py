@@ -7,15 +7,19 @@ import asyncio
 import contextlib
 import os
 import shutil
+import sqlite3
+from collections.abc import Iterable
 from fnmatch import fnmatchcase
 from pathlib import Path
 
 from tallynet.errors import OperatorError
 from tallynet.runtime.blob_files import PARTIAL_NAME, find_damaged_blob
-from tallynet.runtime.commit_counter import get_counter_path, read_commit_record
+from tallynet.runtime.commit_counter import CommitRecord, get_counter_path, read_commit_record
 from tallynet.runtime.commit_marker import STAMP_NAME, UNMATCHED_STAMP
 from tallynet.runtime.database import (
     DATABASE_NAME,
+    HEADER_KEY,
+    SELECT_ROW,
     DatabaseDamagedError,
     Owner,
     StorageUnavailableError,
@@ -93,17 +97,14 @@ def _copy_peer_files(peer_path: Path, destination: Path) -> None:
     for entry in _list_entries(peer_path):
         if entry.is_file() and entry.name != COMMITS_NAME:
             shutil.copy(entry.path, destination)
-    _copy_new_files(peer_path / STATE_NAME, destination / STATE_NAME)
+    (destination / STATE_NAME).mkdir(PRIVATE_DIRECTORY_MODE)
+    _copy_new_files(_list_files(peer_path / STATE_NAME), peer_path, destination)
 
 
 def _copy_server_state(source: Path, destination: Path, owner: Owner) -> None:
-    """A sum that the database names may be deleted right after its copy, or stored just before.
-
-    So the blobs are copied before the database, by the caller, and again after it.
-    """
-    commit_count = _read_commit_count(source)
+    """The caller has copied most blobs, so that few are left for the database's snapshot."""
+    commit_count = _read_commit_record(source).commit_count
     _copy_database(source, destination)
-    _copy_new_files(source.parent, destination.parent)
     asyncio.run(_verify_database(destination, owner, commit_count))
     if (path := find_damaged_blob(destination.parent)) is not None:
         raise OperatorError(
@@ -112,17 +113,27 @@ def _copy_server_state(source: Path, destination: Path, owner: Owner) -> None:
         )
 
 
-def _copy_new_files(source: Path, destination: Path) -> None:
+def _list_files(directory: Path) -> list[Path]:
     """Files precede subdirectories, so a phone's copy has the labels that its state counts on."""
-    destination.mkdir(PRIVATE_DIRECTORY_MODE, exist_ok=True)
-    for entry in sorted(_list_entries(source), key=os.DirEntry.is_dir):
-        if any(fnmatchcase(entry.name, pattern) for pattern in _OMITTED_PATTERNS):
-            continue
-        if entry.is_dir():
-            _copy_new_files(Path(entry.path), destination / entry.name)
-        elif entry.is_file() and not (destination / entry.name).exists():
-            with contextlib.suppress(FileNotFoundError):  # it has expired or is replaced
-                shutil.copy(entry.path, destination)
+    paths: list[Path] = []
+    for entry in sorted(_list_entries(directory), key=os.DirEntry.is_dir):
+        if not any(fnmatchcase(entry.name, pattern) for pattern in _OMITTED_PATTERNS):
+            path = Path(entry.path)
+            paths += _list_files(path) if entry.is_dir() else [path] * entry.is_file()
+    return paths
+
+
+def _copy_new_files(paths: Iterable[Path], source: Path, destination: Path) -> bool:
+    """Return False if one that `destination` lacks has expired or is replaced."""
+    is_complete = True
+    for path in paths:
+        if not (target := destination / path.relative_to(source)).exists():
+            target.parent.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
+            try:
+                shutil.copy(path, target)
+            except FileNotFoundError:
+                is_complete = False
+    return is_complete
 
 
 def _list_entries(path: Path) -> list[os.DirEntry[str]]:
@@ -132,10 +143,10 @@ def _list_entries(path: Path) -> list[os.DirEntry[str]]:
     return []
 
 
-def _read_commit_count(path: Path) -> int:
+def _read_commit_record(path: Path) -> CommitRecord:
     with contextlib.suppress(FileNotFoundError), get_counter_path(path).open("rb") as file:
-        return read_commit_record(file.fileno()).commit_count
-    return 0
+        return read_commit_record(file.fileno())
+    return CommitRecord()
 
 
 def _copy_database(source_path: Path, destination_path: Path) -> None:
@@ -147,8 +158,23 @@ def _copy_database(source_path: Path, destination_path: Path) -> None:
     ):
         if not is_copied:
             with contextlib.closing(connect_database(source_path, is_writable=False)) as source:
+                while not _begin_snapshot(source, source_path, destination_path):
+                    source.rollback()
                 source.backup(destination)
         replace_stamp(destination, UNMATCHED_STAMP)
+
+
+def _begin_snapshot(source: sqlite3.Connection, source_path: Path, destination_path: Path) -> bool:
+    """Begin a read transaction, and return whether the destination has the blobs of its state.
+
+    Only a later decision lets the peer delete one of them, and the counter has it before that.
+    """
+    record = _read_commit_record(source_path)
+    source.execute("BEGIN")
+    source.execute(SELECT_ROW, HEADER_KEY).fetchall()
+    paths = _list_files(source_path.parent)
+    is_current = _read_commit_record(source_path).decided_height == record.decided_height
+    return _copy_new_files(paths, source_path.parent, destination_path.parent) and is_current
 
 
 def _copy_closed_database(source_path: Path, destination_path: Path) -> bool:
@@ -163,6 +189,9 @@ def _copy_closed_database(source_path: Path, destination_path: Path) -> bool:
             for suffix, path in paths.items():
                 create_file(path, b"")
                 shutil.copyfile(f"{source_path}{suffix}", path)
+        _copy_new_files(
+            _list_files(source_path.parent), source_path.parent, destination_path.parent
+        )
         if _read_file_versions(source_path) == versions:
             return True
     for path in paths.values():

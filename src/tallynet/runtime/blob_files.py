@@ -21,7 +21,7 @@ BLOB_DIRECTORY_NAME = "blobs"
 _CHECKSUM_BYTES = 4
 PARTIAL_NAME = "partial"  # of the file that is being written
 _ROUND_PATTERN, _NAME_PATTERN = re.compile("[1-9][0-9]*"), re.compile("(?:[0-9a-f]{2})+")
-_LOSS_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.EIO)
+_TRANSIENT_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # any other is damage
 _TIMESTAMP_RESOLUTION_NS = 2 * 10**9  # changes within it can leave a directory's ctime as it is
 
 
@@ -31,6 +31,7 @@ class BlobFiles:
     def __init__(self, state_path: Path) -> None:
         self._path = state_path / BLOB_DIRECTORY_NAME
         self._names: dict[int, set[bytes]] = {}  # by round: of the files that are fsynced
+        self._unreadable_keys: set[Key] = set()  # no longer listed, but the error may pass
         self._versions: dict[int, tuple[int, int]] = {}  # by round: its inode and ctime, as listed
         (self._path / PARTIAL_NAME).unlink(missing_ok=True)  # its sum may be erased since
         for round_number in self.list_rounds():
@@ -46,9 +47,11 @@ class BlobFiles:
         try:
             content = self.get_path(key).read_bytes()
         except OSError as error:
-            if error.errno not in _LOSS_ERRORS:
+            if error.errno in _TRANSIENT_ERRORS:
                 return None
             content = b""
+            if error.errno != errno.ENOENT:
+                self._unreadable_keys.add(key)
         if (value := _decode_file(key, content)) is not None:
             return value
         log_warning("blob_damaged", path=str(self.get_path(key)))
@@ -56,19 +59,20 @@ class BlobFiles:
         return None
 
     def discard_missing_names(self) -> bool:
-        """Return whether a listed file has disappeared. It lists only the changed directories."""
-        has_loss = False
+        """Return whether `list_names` has changed. It lists only the changed directories."""
+        is_changed = self._restore_readable_names()
         self._versions = {n: item for n, item in self._versions.items() if n in self._names}
         for round_number, names in self._names.items():
             if names and (missing := self._find_missing_names(round_number)):
                 path = self._path / str(round_number)
                 log_warning("blob_damaged", path=str(path), missing_files=len(missing))
                 names -= missing
-                has_loss = True
-        return has_loss
+                is_changed = True
+        return is_changed
 
     def remove_names(self, batch: WriteBatch) -> None:
         """Call it before the files of `batch` are deleted."""
+        self._unreadable_keys -= batch.deletions
         for key in batch.deletions:
             self._names.get(key.number, set()).discard(key.name)
         first_round = batch.truncations.get(Table.BLOB, 0)
@@ -106,6 +110,17 @@ class BlobFiles:
                 if round_number < first_round:
                     shutil.rmtree(self._path / str(round_number))
 
+    def _restore_readable_names(self) -> bool:
+        is_restored = False
+        for key in list(self._unreadable_keys):
+            is_unlisted = key.name not in self._names.get(key.number, [key.name])
+            with contextlib.suppress(OSError):
+                if is_unlisted and _decode_file(key, self.get_path(key).read_bytes()) is not None:
+                    self._names[key.number].add(key.name)
+                    is_restored = True
+                self._unreadable_keys.remove(key)
+        return is_restored
+
     def _find_missing_names(self, round_number: int) -> set[bytes]:
         names = self._names[round_number]
         try:
@@ -115,7 +130,7 @@ class BlobFiles:
             is_settled = time.time_ns() > status.st_ctime_ns + _TIMESTAMP_RESOLUTION_NS
             missing = names - self._list_files(round_number)
         except OSError as error:
-            return set(names) if error.errno in _LOSS_ERRORS else set()
+            return set() if error.errno in _TRANSIENT_ERRORS else set(names)
         if is_settled:
             self._versions[round_number] = version
         return missing

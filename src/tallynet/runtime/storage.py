@@ -231,7 +231,7 @@ class Storage:
             self._check_files()
 
     def discard_missing_blobs(self) -> bool:
-        """Stop listing the blobs whose files have disappeared. Return whether there were any."""
+        """Stop listing the blobs whose files have disappeared. Return whether a listing changed."""
         return self._blobs.discard_missing_names()
 
     def retry_checkpoint(self) -> None:

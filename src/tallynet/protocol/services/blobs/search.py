@@ -46,6 +46,8 @@ class BlobSearch:
         # A keeper that lacked its share in an earlier pass may have received it since.
         self._request = PendingRequest(detector, keeps_denials=False)
         self._buffers: dict[int, ShareBuffer] = {}  # by source
+        self._request_times: dict[int, float] = {}  # by source: of its oldest unanswered request
+        self._timing = environment.identity.timing
         self._fragments: dict[int, bytes] = {}
         self.received_bytes = 0
         self.share: bytes | None = None
@@ -58,6 +60,7 @@ class BlobSearch:
         return self._request.get_outcome(available)
 
     def add_chunk(self, sender: int, chunk: ShareChunk | None) -> None:
+        self._request_times.pop(sender, None)
         if chunk is not None and sender not in self._request.answered:
             self.received_bytes += len(chunk.data)
             if (share := self._buffers.setdefault(sender, ShareBuffer()).add_chunk(chunk)) is None:
@@ -87,7 +90,8 @@ class BlobSearch:
             offset = self._buffers[peer].offset if peer in self._buffers else 0
             if request.is_due(peer, (peer, offset)):
                 self._outbox.send_message(peer, build_request(offset))
-            if self._detector.probe_peer(peer, request.pass_start_time):
+                self._request_times.setdefault(peer, self._clock.now)
+            if self._detector.probe_peer(peer, request.pass_start_time) and not self._is_late(peer):
                 missing_count -= counts[peer]
             if missing_count <= 0:
                 break
@@ -95,6 +99,11 @@ class BlobSearch:
             self._clock.schedule_check(self._clock.now)  # for the caller of `fetch_blob`
             self._outbox.notify_progress()
         return request.is_waiting
+
+    def _is_late(self, peer: int) -> bool:
+        """A source that cannot read its file answers pings, and no request."""
+        timeout = 2 * (self._timing.ping_timeout_seconds + self._detector.delays.get_delay(peer))
+        return self._clock.now > self._request_times.get(peer, self._clock.now) + timeout
 
     def _add_share(self, share: bytes, indices: bytes) -> None:
         if indices == self._indices != WHOLE:  # its source has checked the blob against the hash
