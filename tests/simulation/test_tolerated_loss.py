@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from tallynet.protocol.interface import Table
-from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.versions import NEWEST_VERSION, OLDEST_VERSION
 from tallynet.simulation.redundancy import wait_for_shares
@@ -21,6 +21,7 @@ from tests.simulation.support import (
     list_abort_reasons,
     list_checkpoints,
     list_running_peers,
+    request_checkpoint,
     run_round,
     start_network,
     start_peers,
@@ -103,6 +104,7 @@ def check_status(simulation, members, voters_by_round):
 
 def run_outage(simulation, absent, seconds=0):
     """Run round 1 after `absent` have been stopped for `seconds`, and return its voters."""
+    request_checkpoint(simulation)  # the absence counts from a decision with the synchronized time
     simulation.stop_peers(absent)
     simulation.scheduler.advance_time(seconds)
     run_round(simulation, voters := list_running_peers(simulation))
@@ -205,9 +207,14 @@ def test_second_dropout_aborts_nothing_after_the_first_has_returned(
 def test_vote_without_a_twelfth_of_its_fragments_survives_the_loss(version, monkeypatch):
     members = build_members(12, 18)
     simulation = start_fleet(members, monkeypatch, version)
-    cut = simulation.cut_off_peers([simulation.chain.epoch.layout.cells[0].holders[-1]])
+    holder = simulation.chain.epoch.layout.cells[0].holders[-1]
+
+    def lose_fragments(_, destination, frame):
+        if destination == holder:
+            frame[:] = [message for message in frame if type(message) is not StoreFragments]
+
+    simulation.hooks.on_send.insert(0, lose_fragments)
     admit_votes(simulation, [29])
-    simulation.network.remove_cut(cut)
     simulation.scheduler.advance_time(DETECTION_SECONDS)
 
     check_status(simulation, members, {1: [29]})

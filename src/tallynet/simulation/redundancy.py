@@ -141,10 +141,10 @@ def _count_losses(simulation: Simulation, old_cell_count: int) -> int:
 def _count_fleet_losses(simulation: Simulation) -> int:
     """Return how many servers of all cells the tolerated loss can take."""
     layout = simulation.chain.epoch.layout
-    server_count = len(layout.repairers)
-    loss_count = len(simulation.chain.epoch.registry.acceptors) * 3 // 10
-    # Scarce servers survive less, and a new round has no more redundancy than its parity.
-    loss_count = min(loss_count, server_count * 3 // 4, server_count - layout.slice_count)
+    server_count = len((layout.placement.servers & layout.reachable) - layout.leaving)
+    loss_count = min(
+        len(simulation.chain.epoch.registry.acceptors) * 3 // 10, server_count * 3 // 4
+    )
     return min(max(1, loss_count), server_count - 1)
 
 
