@@ -6,8 +6,10 @@ from random import Random
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from tallynet.protocol.genesis import Genesis
+from tallynet.protocol.versions import NEWEST_VERSION
 from tallynet.simulation.link import MOBILE_LINKS, LinkClass
 from tallynet.simulation.scenario import Scenario, build_member
 from tallynet.simulation.sizing.model import Action, FleetModel
@@ -55,7 +57,7 @@ def build_scenario(model: FleetModel, random: Random) -> Scenario:
     )
     return Scenario(
         seed=random.getrandbits(128 * count) % 2**64,
-        genesis=Genesis(model.settings, b"", members),
+        genesis=Genesis(replace(model.settings, cluster_version=NEWEST_VERSION), b"", members),
         links=tuple(links),
         packet_loss_rate=model.packet_loss_percent / 100,
         max_latency_seconds=0,
