@@ -7,7 +7,7 @@ reveal each keeper that may have lost its disk since.
 
 from dataclasses import dataclass, field
 
-from tallynet.protocol.chain.current_keepers import get_remaining_servers, get_writing_keepers
+from tallynet.protocol.chain.current_keepers import get_writing_keepers, is_storage_majority
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.holder_tunnel import HolderTunnel
 from tallynet.protocol.chain.transfer_gate import RoundPhase, TransferGate
@@ -16,7 +16,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.blobs import BlobReceipt, StoreBlob
-from tallynet.protocol.placement.keepers import MAX_SMALL_GROUP_SIZE, Shares
+from tallynet.protocol.placement.keepers import Shares
 from tallynet.protocol.placement.placement import count_required_fragments
 from tallynet.protocol.records.blob import (
     MAX_BLOB_BYTES,
@@ -159,7 +159,9 @@ class BlobWriter:
         if not write.fragments and not write.stored_height:
             self._start_write(write, shares)
         pending = [p for p in shares if list_missing_indices(confirmed.get(p, ()), shares[p])]
-        if write.is_manifest and not (write.is_delegated or self._is_majority(len(shares))):
+        if write.is_manifest and not (
+            write.is_delegated or is_storage_majority(self._history, len(shares))
+        ):
             self._delegate_write(write, shares.keys() - pending)
         if self._is_sufficient(len(shares) - len(pending), len(shares)) or any(
             write.receipts[peer].is_stored for peer in confirmed
@@ -182,7 +184,7 @@ class BlobWriter:
             return []
         keepers = get_writing_keepers(self._history).shares
         suspected = [peer for peer in keepers if peer in self._detector.suspected]
-        if self._is_majority(len(keepers) - len(suspected)):
+        if is_storage_majority(self._history, len(keepers) - len(suspected)):
             return []
         return list(filter(self._tunnel.find_route, suspected))
 
@@ -226,9 +228,4 @@ class BlobWriter:
 
     def _is_sufficient(self, stored_count: int, keeper_count: int) -> bool:
         is_complete = stored_count >= count_required_fragments(keeper_count)
-        return is_complete and self._is_majority(stored_count)
-
-    def _is_majority(self, keeper_count: int) -> bool:
-        """Otherwise the few servers that this peer reaches would have the only copies."""
-        server_count = len(get_remaining_servers(self._history))
-        return 2 * keeper_count > min(MAX_SMALL_GROUP_SIZE, server_count)
+        return is_complete and is_storage_majority(self._history, stored_count)
