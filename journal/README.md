@@ -226,6 +226,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [core-6: an idle network with one cell never erased its votes](bugs/core-6-idle-network-keeps-votes.md)
 - [core-21: a repaired database hid the loss of a task's file](bugs/core-21-salvage-hides-lost-task-file.md)
 - [core-22: one unreadable blob file made a tally unreadable on every peer](bugs/core-22-unreadable-blob-blocks-reads.md)
+- [core-23: a cancellation was called final, and the removal then applied](bugs/core-23-cancellation-after-a-restart.md)
 - [design-5: an exception in a phone's read or job ended the gateway](bugs/design-5-read-of-a-phone-ends-its-gateway.md)
 - [design-6: each inquiry reloaded every unsummed height on every server](bugs/design-6-inquiry-reloads-every-height.md)
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
@@ -496,7 +497,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [operator-16: a command that had timed out could not be repeated](bugs/operator-16-repeated-order-is-refused.md)
 - [operator-17: a peer could not start while a backup was reading its database](bugs/operator-17-start-during-backup.md)
 - [operator-22: a slow backup had neither the votes nor their sum](bugs/operator-22-slow-backup-lacks-sum.md)
+- [operator-23: a recovery applied a settings order that the network had refused](bugs/operator-23-recovery-applies-a-refused-order.md)
 - [operator-24: a backup copied a damaged blob](bugs/operator-24-backup-copies-damaged-blob.md)
+- [operator-26: a network without phones could not lower two settings after replacing its servers](bugs/operator-26-replaced-servers-block-orders.md)
+- [operator-28: a refused removal blocked the phone's ticket and every import with its key](bugs/operator-28-refused-removal-revokes-the-key.md)
 - [ops-1: revoking a duplicate removed the registered device](bugs/ops-1-revoking-duplicate-removes-other.md)
 - [ops-2: `keys rotate` replaced a link to the operator key](bugs/ops-2-rotation-replaces-link.md)
 - [ops-3: a failed key command had taken effect without saying so](bugs/ops-3-failed-key-command.md)

@@ -10,7 +10,7 @@ The chain recorded a due list only if it had phones, so only the killed process 
 
 ## Fix
 
-From cluster version 8 on, the command counts every recovery decision that no list follows. An earlier one without phones does not count, since it may be months old, and phones would discard all rounds since. Each answer without the next result has the hash of the phone's last round, and a phone that finds another one fetches the certificate.
+From cluster version 8 on, the command counts every recovery decision that no list follows. An earlier one without phones does not count, since it may be months old, and phones would discard all rounds since. Each answer without the next result has the hash of the phone's last round, and a phone that finds another one fetches the certificate. A running phone also compares its result after each failure of its held request, since a chain of the same length changes no status (`tests/simulation/test_replaced_phone_state.py`).
 
 ## Test
 

@@ -129,3 +129,17 @@ def test_index_of_two_tickets_is_not_removed_without_force(tmp_path):
 
         assert "issued twice" in " ".join(output.split())
         assert network.clients[0].get_members().removed == []
+
+
+def test_removal_that_no_decision_has_revokes_no_key(tmp_path):
+    """operator-28."""
+    with create_network(tmp_path / "network", 1, 0) as network:
+        network.start_servers(network.servers)
+        directory, client = network.directory, network.clients[0]
+        import_phones(directory, client, PUBLIC_KEYS[:2])
+        run_command("membership", "revoke", directory, 1, "--output", tmp_path / "removals.json")
+
+        assert import_phones(directory, client, PUBLIC_KEYS[:3]) == [1, 2, 3]
+        network.kill_server(0)
+        with pytest.raises(OperatorError, match="unless the network has not accepted that removal"):
+            issue_tickets(directory, PUBLIC_KEYS[:1])

@@ -2,10 +2,13 @@
 
 import contextlib
 import shutil
+import subprocess
+import sys
 
 import numpy as np
 import pytest
 
+from tallynet.client import Client
 from tallynet.cluster import key_orders
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.ledger import read_ledger
@@ -22,7 +25,13 @@ from tallynet.runtime.directory import read_genesis
 from tallynet.voter_protocol.keys import derive_signing_key
 from tests.cli.membership import create_request
 from tests.clients.phones import PythonPhone
-from tests.cluster.support import HANG_TIMEOUT_SECONDS, PROBE_COUNT, run_command, wait_until
+from tests.cluster.support import (
+    HANG_TIMEOUT_SECONDS,
+    PROBE_COUNT,
+    read_state,
+    run_command,
+    wait_until,
+)
 from tests.gateway.processes import TASK, create_network
 
 PUBLIC_KEYS = [derive_signing_key(bytes([number])).public_key for number in range(3)]
@@ -81,14 +90,22 @@ class RestorableNetwork:
         return path / "gateway-request.json"
 
 
+@contextlib.contextmanager
+def run_peer(path):
+    with subprocess.Popen([sys.executable, "-m", "tallynet", "peer", "run", path]) as process:
+        try:
+            yield Client.from_peer_directory(path)
+        finally:
+            process.kill()
+
+
 @pytest.fixture
 def start_network(tmp_path):
     with contextlib.ExitStack() as resources:
 
-        def start(server_count, phone_count=0):
-            context = create_network(
-                tmp_path / "network", server_count, phone_count, straggler_timeout_seconds=1.0
-            )
+        def start(server_count, phone_count=0, **settings):
+            settings["straggler_timeout_seconds"] = 1.0
+            context = create_network(tmp_path / "network", server_count, phone_count, **settings)
             network = resources.enter_context(context)
             network.start_servers(network.servers)
             return RestorableNetwork(network, tmp_path / "backups")
@@ -252,6 +269,41 @@ def test_orders_beyond_one_message_are_applied_and_recovered(start_network, tmp_
 
     wait_until(lambda: len(network.client.get_members().enrollment_keys) == 3)
     assert network.read_lists()[-1].first_replaced_round == 1
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_recovery_repeats_only_a_settings_order_that_was_seen_applied(start_network, is_applied):
+    """operator-23."""
+    network = start_network(1)
+    network.back_up_servers("backup")
+    run_command("settings", "set", network.directory, network.peer_path, "--retained-rounds=1")
+    if is_applied:
+        network.run_round(1, 1)
+        run_command("keys", "list", network.directory)
+    network.restore_servers("backup")
+
+    output = network.run_recovery(0)
+
+    assert ("if you need them: retained_round_count = 1." in output) != is_applied
+    assert len(network.client.get_settings().orders) == is_applied
+
+
+def test_network_without_phones_outlives_its_listed_servers(start_network, tmp_path):
+    """operator-26."""
+    network, path = start_network(1, minimum_label_votes=3), tmp_path / "server"
+    request, removals = network.sign_gateway(path), tmp_path / "removals.json"
+    run_command("gateway", "certify", network.directory, request, "--output", path / "gateway.crt")
+    with run_peer(path) as client:
+        wait_until(lambda: read_state(client) == "ready")
+        options = ("--allow-single-server", "--output", removals)
+        run_command("membership", "revoke", network.directory, 0, *options)
+        run_command("membership", "submit", path, removals)
+        wait_until(lambda: client.get_members().removed == [0])
+
+        run_command("settings", "set", network.directory, path, "--minimum-label-votes=2")
+        output = run_command("gateway", "publish", network.directory, path, "--add", request)
+
+    assert "has peer 1, with a quorum of 1" in output
 
 
 def test_certify_creates_no_second_authority(tmp_path):

@@ -12,6 +12,7 @@ from tests.simulation.support import (
     list_running_peers,
     run_round,
     start_network,
+    start_peers,
 )
 
 SERVERS, SUBMITTER = list(range(7)), 0
@@ -110,3 +111,21 @@ def test_removal_leaves_a_single_server_only_with_the_flag():
     assert "--allow-single-server" in wait_for_state(simulation, "refused")
     submit_removals(simulation, SERVERS[1:], allows_single_server=True)
     simulation.wait_until(lambda: len(simulation.registered) == 6, TIMEOUT_SECONDS, "the removal")
+
+
+def test_cancellation_after_a_restart_withdraws_the_batch_of_the_earlier_process():
+    """core-23."""
+    simulation = start_fleet()
+    status = get_status(simulation, SUBMITTER)
+    assert SUBMITTER not in (status.proposer, status.cell_leader)
+    admit_votes(simulation, [1])
+    submit_removals(simulation, [11])
+    simulation.scheduler.advance_time(10)
+    simulation.stop_peers([SUBMITTER])
+    start_peers(simulation, [SUBMITTER])
+
+    assert not call_submitter(simulation, "cancel_removals").is_final
+
+    simulation.scheduler.advance_time(3)
+    run_round(simulation, list_running_peers(simulation))
+    assert_no_removal_follows(simulation)

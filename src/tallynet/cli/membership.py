@@ -192,6 +192,12 @@ def cancel_removals(peer_directory: Path) -> None:
             "withdrawn"
         )
     click.echo("This peer has no removal to withdraw.")
+    if not cancelled.is_final:
+        click.echo(
+            "It has restarted since the last decision. It now withdraws any batch of its earlier "
+            "process, but the next decision may still record that; check `tallynet membership "
+            "list` then."
+        )
 
 
 @membership.command("list")

@@ -12,6 +12,7 @@ from tallynet.cluster.damaged_peers import (
     describe_gap,
     read_last_stored_height,
 )
+from tallynet.cluster.ledger import read_ledger
 from tallynet.cluster.recovery import (
     has_recovery_decision,
     record_applied_removals,
@@ -19,12 +20,19 @@ from tallynet.cluster.recovery import (
     repeat_reverted_removals,
     require_key_orders,
     select_unremoved_peers,
+    withdraw_doubtful_orders,
 )
 from tallynet.cluster.server_lists import OptionalListError, publish_recovery
+from tallynet.cluster.settings_orders import format_changes
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.protocol.interface import Status
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.settings_history import decode_changes
+from tallynet.runtime.api.bodies import PeerStatus
+from tallynet.runtime.api.diagnosis import HEALTHY_CAUSES
+from tallynet.runtime.directory import read_genesis
 
 
 @click.command("recover")
@@ -60,6 +68,7 @@ def recover_without_quorum(
     client.prepare_recovery(timeout)
     first_status = client.get_status()
     last_round = first_status.last_final_round
+    doubtful = read_ledger(directory).withdraw_doubtful_orders(first_status.key_sequence)
     if after_round != last_round:
         open_round = last_round + (2 if first_status.unconfirmed_decision_count else 1)
         removal = " The lost peers are removed, and must never run again." if lost_peers else ""
@@ -71,9 +80,11 @@ def recover_without_quorum(
             f"It aborts the open attempt of round {open_round}, and gives up the votes, labels "
             "and tallies that no remaining peer has. It applies the key orders of the ledger, and "
             "repeats the removals that the ledger has seen in a decision; other changes of keys "
-            f"and members that no remaining peer has are reverted.{removal} To accept that, add "
-            f"--after-round {last_round}"
+            f"and members that no remaining peer has are reverted.{removal}"
+            f"{_describe_doubtful_orders(doubtful)} To accept that, add --after-round {last_round}"
         )
+    if doubtful and (first_status.state != "ready" or first_status.cause not in HEALTHY_CAUSES):
+        _withdraw_orders(directory, doubtful, first_status)
     ended_heights = recover_network(directory, client, lost_peers, timeout)
     # Even a proposal that the survivors have adopted can differ from one that lost peers chose.
     ballot_heights = client.prepare_recovery(timeout).ballot_heights
@@ -102,6 +113,23 @@ def recover_without_quorum(
             "the network had accepted it, repeat `tallynet membership revoke` and `submit`.",
             err=True,
         )
+
+
+def _describe_doubtful_orders(orders: list[KeyOrder]) -> str:
+    changes = "; ".join(format_changes(decode_changes(order)) for order in orders)
+    return (
+        " The recovery withdraws the settings orders that the chain lacks and the ledger has not "
+        f"seen applied, so give them again if you need them: {changes}."
+    ) * bool(orders)
+
+
+def _withdraw_orders(directory: Path, orders: list[KeyOrder], status: PeerStatus) -> None:
+    if status.genesis_digest == read_genesis(directory).compute_digest().hex():
+        click.echo(f"Warning:{_describe_doubtful_orders(orders)}", err=True)
+        try:
+            withdraw_doubtful_orders(directory, status.key_sequence)
+        except (OperatorError, OSError) as error:  # as in `_record_lost_peers`
+            click.echo(f"Warning: the ledger keeps them for its next order: {error}", err=True)
 
 
 def _describe_outcome(client: Client, status: Status, ended_heights: range) -> str:

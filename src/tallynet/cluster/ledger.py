@@ -16,6 +16,7 @@ from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.records.settings_history import Verdicts
 from tallynet.runtime.documents import read_document, write_document
 
 LEDGER_NAME = "ledger.json"
@@ -40,6 +41,7 @@ class Ledger(Struct):
     # The options of the removals in any merged decision, which a recovery repeats with them.
     confirmed_loss_indices: set[int] = set()
     single_server_indices: set[int] = set()
+    effective_sequences: set[int] = set()  # of the settings orders that any merged `Final` applied
 
     @property
     def decided_removal_indices(self) -> set[int]:
@@ -69,6 +71,7 @@ class Ledger(Struct):
                 self.single_server_indices.add(removal.index)
         accepted = (*self.accepted_removals, *decision.accepted_removals)
         self.accepted_removals = [r for r in accepted if r.index not in applied_indices]
+        self.effective_sequences.update(Verdicts.from_decision(decision).applied)
         self.applied_orders += decision.key_orders
         self.pending_orders = [o for o in self.pending_orders if o not in decision.key_orders]
         self.merged_height, self.merged_hash = decision.height, decision.compute_hash()
@@ -100,6 +103,22 @@ class Ledger(Struct):
         if missing := set(enrolled).difference(issued):
             phones.write_phones(sorted(missing))
         self.phone_cohorts.update(row.cohort for row in enrolled)
+
+    def withdraw_doubtful_orders(self, recorded_sequence: int) -> list[KeyOrder]:
+        """Remove and return the settings orders that a lost part of the chain may have refused.
+
+        `recorded_sequence` is that of the chain's last order. A second verdict could differ.
+        """
+        doubtful = [
+            order
+            for order in (*self.applied_orders, *self.pending_orders)
+            if order.action == "configure"
+            and order.sequence > recorded_sequence
+            and order.sequence not in self.effective_sequences
+        ]
+        self.applied_orders = [order for order in self.applied_orders if order not in doubtful]
+        self.pending_orders = [order for order in self.pending_orders if order not in doubtful]
+        return doubtful
 
     def find_next_index(self, indices: range, phones: PhoneLedger) -> int:
         """Other keys issue the indices outside `indices`."""

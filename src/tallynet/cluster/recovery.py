@@ -34,7 +34,8 @@ def recover_network(
     if status.genesis_digest != keyring.genesis_digest.hex():
         raise OperatorError(f"the peer at {client.api_url} belongs to another network")
     removals = [sign_as_operator(directory, Removal(index)) for index in indices]
-    key_orders = read_ledger(directory).build_keyring(keyring).orders
+    (ledger := read_ledger(directory)).withdraw_doubtful_orders(status.key_sequence)
+    key_orders = ledger.build_keyring(keyring).orders
     height = status.undecided_height
     while True:
         order = sign_as_operator(directory, RecoveryOrder(height, status.peer, indices))
@@ -46,6 +47,13 @@ def recover_network(
             if error.code == "has_quorum":
                 return range(status.undecided_height, height)
             raise OperatorError(f"the recovery has not finished: {error.message}") from error
+
+
+def withdraw_doubtful_orders(directory: Path, recorded_sequence: int) -> None:
+    """Otherwise the recovery's server list, or any later order, would take them along."""
+    with lock_directory(directory):
+        (ledger := read_ledger(directory)).withdraw_doubtful_orders(recorded_sequence)
+        write_ledger(directory, ledger)
 
 
 def has_recovery_decision(client: Client, first_height: int) -> bool:
@@ -109,8 +117,10 @@ def repeat_reverted_removals(directory: Path, client: Client, timeout_seconds: f
 def require_key_orders(directory: Path, client: Client) -> None:
     """An adopted proposal, which lacks them, can restore the quorum, also in an earlier call."""
     first_keyring = Keyring.from_genesis(read_genesis(directory))
-    key_orders = read_ledger(directory).build_keyring(first_keyring).orders
-    if key_orders and client.get_status().key_sequence < key_orders[-1].sequence:
+    ledger, recorded_sequence = read_ledger(directory), client.get_status().key_sequence
+    ledger.withdraw_doubtful_orders(recorded_sequence)
+    key_orders = ledger.build_keyring(first_keyring).orders
+    if key_orders and recorded_sequence < key_orders[-1].sequence:
         raise OperatorError(
             "the network has a quorum, but lacks key orders of the ledger; finish with "
             "`tallynet keys list --output` and `keys submit`, then repeat this command"

@@ -79,7 +79,14 @@ def sign_server_list(
         ledger = signer.ledger
         network, recovered_round = _summarize_chain(directory, client, ledger, ballot_heights)
         registered = _list_registered_servers(client)
-        servers = _select_servers(signer, added, removed, registered if recovered_round else None)
+        # Without phones, all listed servers can be removed. The list then only holds two settings.
+        is_idle = bool(lists) and ledger.applied_removal_indices.issuperset(lists[-1].servers)
+        is_idle = is_idle and not (added or removed or _may_have_phones(network, ledger))
+        if is_idle:
+            servers = lists[-1].content.servers
+        else:
+            kept = registered if recovered_round else None
+            servers = _select_servers(signer, added, removed, kept)
         rounds = [first_replaced_round, recovered_round]
         if any(rounds):
             # The servers may have lost the confirmations of a decided round that is not final
@@ -108,7 +115,8 @@ def sign_server_list(
             )
         except FormatError as error:
             raise OperatorError(f"the server list would be invalid: {error}") from error
-        _check_signers(client, content, registered)
+        if not is_idle:
+            _check_signers(client, content, registered)
         encoded = Signed.sign_statement(
             content, OPERATOR_SIGNER, authority.list_key
         ).encode_record()
@@ -150,10 +158,7 @@ def publish_recovery(
         orders = sign_server_list(directory, client, ballot_heights=ballot_heights)
         return submit_server_list(directory, client, orders, timeout_seconds)
     except (OperatorError, OSError) as error:
-        # An enrollment key has a ledger of its own, and the recovery may have reverted its joins.
-        has_phones = network.has_phones or any(member.is_intermittent for member in ledger.joins)
-        has_phones |= bool(ledger.phone_cohorts or keyring.enrollment_orders)
-        raise (OperatorError if has_phones else OptionalListError)(
+        raise (OperatorError if _may_have_phones(network, ledger) else OptionalListError)(
             f"the network has a quorum, but phones need `tallynet gateway publish "
             f"--first-replaced-round {first_round}`, which has failed: {error}"
         ) from error
@@ -173,6 +178,13 @@ def _summarize_chain(
     keyring = Keyring.from_genesis(read_genesis(directory))
     orders = (*ledger.applied_orders, *ledger.pending_orders)
     return summarize_chain(keyring, iterate_decisions(client, 0), orders, ballot_heights)
+
+
+def _may_have_phones(network: Keyring, ledger: Ledger) -> bool:
+    """An enrollment key has a ledger of its own, and a recovery may have reverted its joins."""
+    orders = (*network.orders, *ledger.applied_orders, *ledger.pending_orders)
+    has_signed = any(member.is_intermittent for member in ledger.joins) or ledger.phone_cohorts
+    return bool(network.has_phones or has_signed or any(o.action == "enroll" for o in orders))
 
 
 def _list_registered_servers(client: Client) -> set[int]:
@@ -216,7 +228,8 @@ def _select_servers(
             f"the list would have {len(selected)} servers; expected 1 to {MAX_SERVER_COUNT}. "
             "--add and --remove change them"
         )
-    if previous and not {server.url for server in previous} & {server.url for server in selected}:
+    is_answering = any(server.index not in gone for server in previous)
+    if is_answering and {server.url for server in previous}.isdisjoint(s.url for s in selected):
         raise OperatorError(
             "the list would have no URL that phones know. Keep a server in it until they have "
             "visited, or give a new server the URL of an old one"

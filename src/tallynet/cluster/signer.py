@@ -38,9 +38,20 @@ class Signer:
     keyring: Keyring  # after all orders of the ledger, also those that are not submitted yet
     private_key: bytes
     indices: range  # those that it may sign
+    is_current: bool  # whether the ledger has just merged the chain of a running peer
 
     def sign_change(self, change: SignedChange) -> SignedChange:
         return sign_change(change, self.private_key, self.keyring.genesis_digest)
+
+    def check_not_revoked(self, index: int, source: str, remedy: str) -> None:
+        """The network may have refused a signed removal, and only its chain shows that."""
+        if index in self.ledger.decided_removal_indices:
+            raise OperatorError(f"{source} has the revoked key of peer {index}; {remedy}")
+        if index in self.ledger.removed_indices and not self.is_current:
+            raise OperatorError(
+                f"{source} has the revoked key of peer {index}, unless the network has not "
+                f"accepted that removal; {remedy}, or repeat this with a running peer"
+            )
 
     def allocate_indices(self, count: int) -> range:
         allocated = range(self.ledger.next_index, self.ledger.next_index + count)
@@ -68,7 +79,7 @@ def open_signer(
     with lock_directory(directory), open_phone_ledger(directory) as phones:
         genesis = read_genesis(directory)
         ledger, first_keyring = read_ledger(directory), Keyring.from_genesis(genesis)
-        _merge_decisions(directory, ledger, phones, first_keyring, client)
+        is_current = _merge_decisions(directory, ledger, phones, first_keyring, client)
         keyring = ledger.build_keyring(first_keyring)
         if is_operator:
             private_key = _read_operator_key(directory, keyring)
@@ -78,7 +89,7 @@ def open_signer(
         else:
             private_key, indices = _read_enrollment_key(directory, keyring)
         ledger.next_index = ledger.find_next_index(indices, phones)
-        yield Signer(genesis, ledger, phones, keyring, private_key, indices)
+        yield Signer(genesis, ledger, phones, keyring, private_key, indices, is_current)
         phones.commit_changes()  # the ledger's `merged_height` must not be ahead of them
         write_ledger(directory, ledger)
         if is_operator:
@@ -144,7 +155,8 @@ def _merge_decisions(
     phones: PhoneLedger,
     first_keyring: Keyring,
     client: Client | None,
-) -> None:
+) -> bool:
+    """Return whether a running peer has supplied them."""
     if client is not None:
         if (status := client.get_status()).genesis_digest != first_keyring.genesis_digest.hex():
             raise OperatorError(f"the peer at {client.api_url} belongs to another network")
@@ -166,6 +178,7 @@ def _merge_decisions(
             ledger.merge_decision(decision, phones)
         if ledger.phone_cohorts and phones.read_merged_hash() != ledger.merged_hash:
             phones.write_merged_hash(ledger.merged_hash)
+    return client is not None
 
 
 def _may_lack_phones(ledger: Ledger, phones: PhoneLedger) -> bool:

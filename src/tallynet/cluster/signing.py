@@ -51,7 +51,9 @@ def certify_requests(signer: Signer, requests: Iterable[tuple[str, JoinRequest]]
                 f"{source} has a certificate for index {index}, which was issued twice and "
                 "belongs to another device; make a new request"
             )
-        if (member := members.get(request.public_key)) is None:
+        if (member := members.get(request.public_key)) is not None:
+            signer.check_not_revoked(member.index, source, "make a new request")
+        if member is None:
             (index,) = signer.allocate_indices(1)
             member = request.build_member(index)
             _reserve_address(source, member, listeners)
@@ -60,10 +62,6 @@ def certify_requests(signer: Signer, requests: Iterable[tuple[str, JoinRequest]]
             member = signer.sign_change(member)
             members[member.public_key] = member
             ledger.joins.append(member)
-        elif member.index in ledger.removed_indices:
-            raise OperatorError(
-                f"{source} has the revoked key of peer {member.index}; make a new request"
-            )
         elif replace(member, signature=b"") != request.build_member(member.index):
             raise OperatorError(
                 f"{source} has the key of peer {member.index} but differs from its certificate"

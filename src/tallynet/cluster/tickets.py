@@ -94,10 +94,7 @@ def _assign_indices(signer: Signer, public_keys: Sequence[bytes], cohort: str) -
             )
         if (row := signer.phones.find_phone(digest)) is None:
             continue
-        if row.voter in ledger.removed_indices:
-            raise OperatorError(
-                f"public key {position} is the revoked key of peer {row.voter}; create a new key"
-            )
+        signer.check_not_revoked(row.voter, f"public key {position}", "create a new key")
         if row.cohort != cohort:
             raise OperatorError(
                 f"public key {position} is that of peer {row.voter}, whose cohort is "

@@ -23,6 +23,7 @@ class PresenceWatch:
     ) -> None:
         self.freshness: Freshness | None = None  # a quorum has signed it since this process started
         self.status: Status | None = None  # the last answer; None after a failure
+        self.is_resumed = False  # whether that answer has followed a failure
         self._admission = (0, 0)  # the highest reported round and attempt
         self._accept_status = accept_status
         self._find_voted_round = find_voted_round
@@ -45,7 +46,7 @@ class PresenceWatch:
             timeout_seconds = DEFAULT_TIMING.compute_hold_duration(is_awaited) + (
                 AWAITED_ANSWER_TIMEOUT_SECONDS if is_awaited else ANSWER_TIMEOUT_SECONDS
             )
-        status = None
+        status, self.is_resumed = None, seen is None and self.freshness is not None
         try:
             request = Body(signed=session.sign_statement(presence))
             _, answer = await session.send_request(url, "presence", request, query, timeout_seconds)

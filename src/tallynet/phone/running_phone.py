@@ -308,7 +308,9 @@ class RunningPhone:
     def _handle_status(self, status: Status) -> None:
         is_open = status.last_decided_round == self.last_decided_round
         is_aborted = is_open and status.attempt > self.attempt
-        is_new_chain = self._chain.status is None and not self._is_visiting
+        # After a failure, the servers may have been rolled back to a chain of the same length.
+        may_differ = self._chain.status is None or self._chain.watch.is_resumed
+        is_new_chain = may_differ and not self._is_visiting
         is_outdated = self.state.open_settings is None or self.state.may_have_lost_confirmation(
             status
         )

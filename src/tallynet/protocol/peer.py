@@ -187,7 +187,9 @@ class Peer:
             contact_peers,
             self._catch_up.handle_higher_height,
         )
-        self._membership = MembershipAgent(environment, detector, verifier, history)
+        self._membership = MembershipAgent(
+            environment, detector, verifier, history, self._freshness
+        )
         self._meter = UplinkMeter(environment, detector, random, history)
         self._heartbeats = Heartbeats(
             environment,

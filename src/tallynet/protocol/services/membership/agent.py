@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
@@ -15,6 +16,7 @@ from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, Re
 from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.server_lists import iterate_lists
+from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.services.membership.pending_phones import PendingPhones
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
 from tallynet.protocol.services.membership.requested_batches import attach_batches
@@ -43,6 +45,7 @@ class MembershipAgent:
         detector: FailureDetector,
         verifier: ChangeVerifier,
         history: History,
+        freshness: Freshness,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -51,6 +54,7 @@ class MembershipAgent:
         self._detector = detector
         self._verifier = verifier
         self._history = history
+        self._freshness = freshness
         self._first_answer_time = math.inf  # of any contact, while this peer joins
         self._joining: dict[int, _JoiningProcess] = {}
         self.phones = PendingPhones(environment.clock, history)
@@ -74,8 +78,14 @@ class MembershipAgent:
         self._restart_requests()
 
     def cancel_removals(self) -> CancelledRemovals:
+        """The leader may still forward a batch of an earlier process, which is unknown here."""
         self._restart_requests()
-        return self._removals.cancel_batches()
+        cancelled, height = self._removals.cancel_batches(), self._history.height
+        if self._freshness.get_acceptor_status(height) is AcceptorStatus.FRESH:
+            return cancelled
+        self._requested_height = height
+        self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
+        return CancelledRemovals(cancelled.peers, is_final=False)
 
     def describe_removals(self) -> PendingRemovals | None:
         return self._removals.describe_removals()
