@@ -12,3 +12,4 @@
   a clock that is ahead shortens the wait, to three recoveries at least.
 - **Changed tests:** The test of hang-702 allowed four aborts, which was the old counter. It now requires that one abort gives up all of that holder's votes, within the same 600 s. The unit test of vote-763 follows the new rule.
 - **Tests:** `tests/simulation/test_failed_recoveries.py`.
+- **Scripts:** That of history-5 was ported: its last phones vote before the servers, since the recovered votes now complete the quorum before them.

@@ -19,9 +19,10 @@
   Accepting the sum on the layout's servers alone ended the round, and broke the simulator's rule that a recorded sum is on a majority. The rule stayed, and the blobs take the tunnel too.
 - Two sides then aborted each other 21 times in 60 s. An executor kept searching for the closed set of a batch that had been released and recovered, and its report counted. A recovered batch has its closed set in the decision, so such a report is no longer sent.
 - Behind a phone with 64 kbit/s, one executor had a route and another reported the vote as lost. The poll missed the holder too, so the abort followed, and the probes of the next height waited behind the fragments.
-  The proposer now counts a holder that has answered through the tunnel in this round as reachable.
-- `PendingRequest` repeats a message whenever the direct connection fails. That sent each vote through the phone 3.4 times, and 8 votes at 32 kbit/s missed the tally's timeout. With its own timer it is 1.2 to 2.3 times, once for each executor,
-  and the round ends after 67, 119 and 215 s (4 votes of 94 KB at 64 and 32 kbit/s, 8 at 32).
+  The proposer now counts a holder that has answered through the tunnel as reachable.
+  That first held for the whole round, which the scripts of history-4 and history-5 showed to be wrong: a returning holder answers both ways, and its next crash then cost a tally timeout and its votes. It now ends with a direct message, or after the tally's timeout. A limit of 60 s was too short for 4 votes at 32 kbit/s.
+- `PendingRequest` repeats a message whenever the direct connection fails. That sent each vote through the phone 3.4 times, and 8 votes at 32 kbit/s missed the tally's timeout. With its own timer, which each arriving vote restarts, it is 1.2 to 2.3 times, once for each executor,
+  and the round ends after 61, 120 and 214 s (4 votes of 94 KB at 64 and 32 kbit/s, 8 at 32).
 
 ## Cost
 

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.inventory import InventoryReply, SealedMessage
-from tallynet.protocol.messages.tallying import FragmentsReply
+from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
 from tallynet.runtime.keys import derive_tunnel_key, generate_peer_key
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -12,8 +12,11 @@ from tests.simulation.support import (
     admit_votes,
     cut_links,
     list_abort_reasons,
+    list_recovered_voters,
     record_messages,
+    run_round,
     start_fleet,
+    start_peers,
     submit_votes,
 )
 
@@ -77,3 +80,23 @@ def test_only_the_two_servers_derive_their_key():
     )
 
     assert first == second != third
+
+
+def test_holder_that_has_answered_both_ways_and_stops_costs_no_tally_timeout():
+    simulation, voters, others = cut_off_holders()
+    holders = simulation.chain.epoch.layout.get_cell(voters[0]).holders
+    admit_votes(simulation, others[:1])
+    simulation.wait_until(
+        lambda: list_recovered_voters(simulation), TIMEOUT_SECONDS, "the recovery"
+    )
+    simulation.network.lost_types = {FragmentsReply, TaskResult, SealedMessage}
+    simulation.network.cuts.clear()
+    simulation.scheduler.advance_time(10)
+    simulation.stop_peers(holders)
+    simulation.network.lost_types = set()
+
+    simulation.wait_until(
+        lambda: len(list_abort_reasons(simulation)) == 2, TIMEOUT_SECONDS, "the second abort"
+    )
+    start_peers(simulation, holders)
+    assert set(voters) <= run_round(simulation, others).counted.keys()

@@ -43,6 +43,7 @@ class _Route:
     start_time: float
     probe_time: float = -math.inf
     intermediary: int | None = None
+    answer_time: float = -math.inf
     expiry: float = -math.inf
 
 
@@ -97,11 +98,16 @@ class HolderTunnel:
         return route is not None and self._clock.now < route.start_time + timeout
 
     def has_answered(self, holder: int) -> bool:
-        """Return whether `holder` has had a route in this round. Data can delay later answers."""
-        return holder in self._routes and self._routes[holder].intermediary is not None
+        """Return whether `holder` was last heard through another peer, and is probably running.
+
+        Its answers to later probes can wait behind whole votes on the intermediary's link.
+        """
+        time = self._routes[holder].answer_time if holder in self._routes else -math.inf
+        start_time = self._clock.now - self._timing.tally_timeout_seconds
+        return time > max(start_time, self._detector.get_heard_time(holder))
 
     def send_request(self, holder: int, request: _Request) -> None:
-        """`find_route` has just returned True."""
+        """`holder` has had a route in this round."""
         intermediary = self._routes[holder].intermediary
         assert intermediary is not None
         self._outbox.count_mark(Mark.REQUEST_TUNNELED)
@@ -127,6 +133,7 @@ class HolderTunnel:
                 route.intermediary = sender
                 self._clock.schedule_check(self._clock.now)
             interval = self._timing.compute_ping_interval(self._clock.now - route.start_time)
+            route.answer_time = self._clock.now
             route.expiry = self._clock.now + interval + self._timing.demand_lease_seconds
         if type(message) is not Pong:
             if isinstance(message, _Request):

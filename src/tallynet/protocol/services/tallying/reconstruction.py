@@ -190,6 +190,8 @@ class FragmentReconstruction:
 
     def handle_fragments_reply(self, sender: int, reply: FragmentsReply) -> None:
         for rebuild in list(self._rebuilds.values()):
+            if reply.fragments and sender in rebuild.tunnel_times:  # the queue is advancing
+                rebuild.tunnel_times[sender] = self._clock.now
             if rebuild.voter != reply.voter or rebuild.vote is not None:
                 continue
             if reply.has_vote:  # it answers a `RestoreRequest`, so nothing is lost
@@ -315,7 +317,8 @@ class FragmentReconstruction:
         if not (rebuild.silent_sources and self._store.custody.is_released):
             return False
         silent = rebuild.silent_sources & rebuild.cell.rule.members
-        holders = [peer for peer in silent if self._tunnel.find_route(peer)]
+        tunnel = self._tunnel
+        holders = [peer for peer in silent if tunnel.find_route(peer) or tunnel.has_answered(peer)]
         now, timeout = self._clock.now, self._timing.tally_timeout_seconds
         for peer in holders[: rebuild.cell.slice_count]:
             rebuild.tunnel_deadline = min(rebuild.tunnel_deadline, now + timeout)
