@@ -12,7 +12,7 @@ import msgspec
 
 from benchmarks.harness.cluster import Addresses, collect_settings, get_peer_directory
 from benchmarks.harness.workload import LATE_START_ACTIONS, Workload
-from tallynet.cluster.creation import build_member, build_peer_config
+from tallynet.cluster.creation import build_first_settings, build_member, build_peer_config
 from tallynet.cluster.roster import RosterEntry
 from tallynet.protocol.genesis import Genesis, Settings
 from tallynet.runtime.directory import create_peer_directory
@@ -38,7 +38,7 @@ def derive_cluster(
     roster = [msgspec.convert(row, RosterEntry, strict=False) for row in rows]
     members = tuple(build_member(i, derive_peer_public_key(keys[i]), roster[i]) for i in indices)
     settings = msgspec.convert(collect_settings(workload), Settings)
-    genesis = Genesis(settings, NO_OPERATOR_KEY, members)
+    genesis = Genesis(build_first_settings(settings), NO_OPERATOR_KEY, members)
     with stage_directory(directory) as staging_path:
         get_peer_directory(staging_path, 0).parent.mkdir()
         for peer in peers:

@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from benchmarks.voter_fleet.schedule import Plan
 from tallynet.client import Client
-from tallynet.cluster.creation import build_member, build_peer_config
+from tallynet.cluster.creation import build_first_settings, build_member, build_peer_config
 from tallynet.cluster.enrollment import encode_ticket
 from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority
 from tallynet.cluster.gateways import build_request, enable_gateway
@@ -90,7 +90,10 @@ class Network:
         operator = Ed25519PrivateKey.from_private_bytes(self._operator_key).public_key()
         signed = Signed.sign_statement(self.server_list, OPERATOR_SIGNER, self._authority.list_key)
         self.genesis = Genesis(
-            self._settings, operator.public_bytes_raw(), self._servers, signed.encode_record()
+            build_first_settings(self._settings),
+            operator.public_bytes_raw(),
+            self._servers,
+            signed.encode_record(),
         )
         self.genesis_digest = self.genesis.compute_digest()
 

@@ -50,6 +50,12 @@ def build_peer_config(member: Member, api_port: int, key_orders: KeyOrders = ())
     return PeerConfig(member=member, api_port=api_port, api_token=token, key_orders=key_orders)
 
 
+def build_first_settings(settings: Settings) -> Settings:
+    """The defaults of `Settings` are those of a stored genesis; a new network has later ones."""
+    is_signed = settings.requires_signed_reads is not False
+    return replace(settings, cluster_version=NEWEST_VERSION, requires_signed_reads=is_signed)
+
+
 def create_cluster(
     directory: Path,
     roster: Sequence[RosterEntry],
@@ -70,10 +76,7 @@ def create_cluster(
         ports = assign_gateway_ports(roster, gateway_port)
         members = tuple(map(add_signing_key, members, keys))
         gateways = InitialGateways(staging_path, members, keys, ports, settings)
-        is_signed = settings.requires_signed_reads is not False
-        settings = replace(
-            settings, cluster_version=NEWEST_VERSION, requires_signed_reads=is_signed
-        )
+        settings = build_first_settings(settings)
         genesis = Genesis(settings, operator_key.public_key, members, gateways.server_list)
         genesis_digest, genesis_writer = genesis.compute_digest(), GenesisWriter(genesis.encoded)
         (staging_path / PEERS_NAME).mkdir()
