@@ -35,6 +35,13 @@ The clock only orders the operator's own lists. A wrong one stops phones, and ne
 - A released test vector appends three bytes to a list, and must stay valid. So the lineage is absent if fewer than 12 bytes remain.
 - Publishing a list in every recovery added 60 s to each, because orders wait for the membership delay once a round has votes. A test of two recoveries took 125 s. A list that replaces rounds is now due at once, and that test takes 36 s (one run each, on a shared machine).
 
+## Check
+
+Six runs of `benchmarks.fault_check.recoveries` (seeds 1 to 6, five servers and two Python phones) had 46 recoveries, 21 of them with an old operator directory, and 36 killed commands.
+All 89 compared label files were the servers', and no visit had to stop. The runs have no running phone, no Java phone and no learner.
+
+In one manual run, the new command recovered servers of 0.3.0, and a phone of each release then had the new labels.
+
 ## What remains
 
 - A phone that goes back over 1,000 of its results has no hash to compare, and relies on the first two layers.
