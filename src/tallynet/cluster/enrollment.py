@@ -29,6 +29,7 @@ from tallynet.runtime.directory import (
 from tallynet.runtime.documents import read_document, write_document
 from tallynet.runtime.files import (
     create_staging_directory,
+    is_existing_path,
     replace_file,
     stage_directory,
     sync_directory,
@@ -101,7 +102,7 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
 
     In a directory that is complete, add the contacts, and replace a certificate that was renewed.
     """
-    if (peer_directory / CONFIG_NAME).exists():
+    if is_existing_path(peer_directory / CONFIG_NAME):
         directory = load_peer_directory(peer_directory)
         if directory.genesis_digest != certificates.genesis.compute_digest():
             raise OperatorError(f"{peer_directory} already has a certificate of another network")

@@ -18,6 +18,7 @@ from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.settings_history import Verdicts
 from tallynet.runtime.documents import read_document, write_document
+from tallynet.runtime.files import is_existing_path
 
 LEDGER_NAME = "ledger.json"
 NEXT_INDEX_NAME = "next-index.json"
@@ -146,7 +147,7 @@ class Ledger(Struct):
 
 def read_ledger(directory: Path) -> Ledger:
     ledger = read_document(directory / LEDGER_NAME, Ledger)
-    if (next_index_path := directory / NEXT_INDEX_NAME).exists():
+    if is_existing_path(next_index_path := directory / NEXT_INDEX_NAME):
         ledger.next_index = max(ledger.next_index, read_document(next_index_path, int))
     return ledger
 

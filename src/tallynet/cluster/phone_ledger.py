@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member
-from tallynet.runtime.files import PRIVATE_FILE_MODE
+from tallynet.runtime.files import PRIVATE_FILE_MODE, is_existing_path
 
 PHONE_LEDGER_NAME = "phones.sqlite"
 _SCHEMA = """
@@ -62,7 +62,7 @@ class PhoneLedger:
 
     def read_merged_hash(self) -> bytes:
         """Return that of the last decision whose phones the file has, or no bytes."""
-        if self._connection is None and not self._path.exists():
+        if self._connection is None and not is_existing_path(self._path):
             return b""
         row = self._connect().execute("SELECT decision_hash FROM merged").fetchone()
         return bytes(row[0]) if row else b""
@@ -80,7 +80,7 @@ class PhoneLedger:
             self._connection = None
 
     def _select_rows(self, condition: str, *values: object) -> list[PhoneRow]:
-        if self._connection is None and not self._path.exists():
+        if self._connection is None and not is_existing_path(self._path):
             return []
         cursor = self._connect().execute(f"SELECT * FROM phones WHERE {condition}", values)
         return list(map(PhoneRow._make, cursor))

@@ -14,7 +14,7 @@ from tallynet.learning.learner import (
 from tallynet.learning.learner_calls import wrap_learner_errors
 from tallynet.learning.round_client import RoundClient
 from tallynet.learning.task_tracker import TaskTracker
-from tallynet.runtime.files import replace_file
+from tallynet.runtime.files import is_existing_path, replace_file
 
 _logger = logging.getLogger(__name__)
 
@@ -37,9 +37,9 @@ class CheckpointStore:
         is_current = tasks.task.has_digest(status.task_digest)
         digest = status.task_digest if is_current else tasks.task.compute_digest()
         self.header = CheckpointHeader(type(learner).__name__, digest, status.genesis_digest, 0)
-        if not self.path.exists():
+        if not is_existing_path(self.path):
             with lock_checkpoint(self.path):
-                if not self.path.exists():
+                if not is_existing_path(self.path):
                     tasks.reset_learner()
                     self.save_learner(self.header)
                     return
@@ -54,7 +54,7 @@ class CheckpointStore:
 
     def synchronize_learner(self) -> None:
         """Load the checkpoint after a failed rollback, or after another program has changed it."""
-        if self._version is not None and not self.path.exists():
+        if self._version is not None and not is_existing_path(self.path):
             self.save_learner(self.header)
         elif compute_file_version(self.path) != self._version:
             version, header, state = self._read_checkpoint()

@@ -6,7 +6,7 @@ import shutil
 from functools import partial
 from pathlib import Path
 
-from tallynet.runtime.files import replace_file
+from tallynet.runtime.files import is_existing_path, replace_file
 from tallynet.runtime.logs import log_warning
 from tallynet.runtime.writer_thread import WriterThread
 
@@ -26,7 +26,7 @@ class ArchiveCleaner:
 
     @property
     def has_archive(self) -> bool:
-        return any(path.exists() for path in self._paths)
+        return any(is_existing_path(path) for path in self._paths)
 
     def handle_ready_state(self, last_final_round: int, retained_round_count: int) -> None:
         if self._thread is not None:
@@ -39,7 +39,7 @@ class ArchiveCleaner:
             self._thread.close()
 
     def _expire_archive(self, path: Path, last_final_round: int, retained_round_count: int) -> None:
-        if not path.exists():
+        if not is_existing_path(path):
             return
         if (expiry := _read_expiry(path)) is None:
             expiry = last_final_round + 1 + retained_round_count

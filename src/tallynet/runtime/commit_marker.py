@@ -12,7 +12,12 @@ from pathlib import Path
 
 from tallynet.runtime.database import DatabaseDamagedError
 from tallynet.runtime.file_identity import FileIdentity, read_file_identity
-from tallynet.runtime.files import PRIVATE_FILE_MODE, sync_directory, write_new_file
+from tallynet.runtime.files import (
+    PRIVATE_FILE_MODE,
+    is_existing_path,
+    sync_directory,
+    write_new_file,
+)
 
 # In `state/`. It is never written, so a copy has another ctime, as does a `chown` or a `chmod`.
 STAMP_NAME = "stamp"
@@ -33,7 +38,7 @@ class CommitMarker:
         path = self._get_path(self.commit_count)
         # Write access makes an overlay file system copy the file up now, and not at the rename.
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT, PRIVATE_FILE_MODE))
-        if not (state_path / STAMP_NAME).exists():
+        if not is_existing_path(state_path / STAMP_NAME):
             write_new_file(state_path / STAMP_NAME, b"")
         sync_directory(state_path)  # no header may name a marker that a power loss removes
         self._identity = read_file_identity(Path(path))

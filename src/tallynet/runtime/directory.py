@@ -19,6 +19,7 @@ from tallynet.runtime.files import (
     PRIVATE_DIRECTORY_MODE,
     PUBLIC_FILE_MODE,
     create_file,
+    is_existing_path,
     lock_exclusively,
     sync_directory,
     sync_tree,
@@ -111,7 +112,7 @@ def write_peer_files(
 def has_peer_run(path: Path) -> bool:
     """The first start of a peer creates its commit counter, and that of a phone its state."""
     counter_path = get_counter_path(path / STATE_NAME / DATABASE_NAME)
-    return counter_path.exists() or (path / PHONE_STATE_NAME).exists()
+    return is_existing_path(counter_path) or is_existing_path(path / PHONE_STATE_NAME)
 
 
 def read_genesis(directory: Path) -> Genesis:
@@ -120,7 +121,7 @@ def read_genesis(directory: Path) -> Genesis:
 
 def read_contacts(directory: Path) -> tuple[Member, ...]:
     path = directory / CONTACTS_NAME
-    return read_document(path, tuple[Member, ...]) if path.exists() else ()
+    return read_document(path, tuple[Member, ...]) if is_existing_path(path) else ()
 
 
 def load_peer_config(path: Path) -> PeerConfig:

@@ -23,6 +23,15 @@ _MAX_FSYNC_COUNT = 256
 _lock_descriptors: set[int] = set()
 
 
+def is_existing_path(path: Path) -> bool:
+    """Raise for an I/O error. From Python 3.14, `Path.exists` returns False for it."""
+    try:
+        path.stat()
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    return True
+
+
 def create_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> None:
     """Create `path`, which must not exist. It is not durable until it is synced."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
