@@ -47,6 +47,9 @@ class VisitPlatform:
     async def register_signing_key(self) -> None:
         """A ticket has the key."""
 
+    async def fetch_server_list(self, timeout_seconds: float) -> None:
+        """Only the gateways are reachable."""
+
     def write_state(self, state: PhoneState) -> None:
         """The state stays in memory."""
 

@@ -14,7 +14,9 @@ from tallynet.cluster.processes import stop_cluster
 from tallynet.cluster.removals import list_stranded_peers
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.embedding import EmbeddedPeer
+from tallynet.phone import Application, Phone
 from tallynet.phone.directory import ADDRESS_LIST_NAME
+from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.environment.timing import DEFAULT_TIMING, Timing
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Table
@@ -267,6 +269,28 @@ def test_wiped_phone_finds_the_server_that_has_replaced_the_first(
 
         with EmbeddedPeer(directory) as phone:
             assert phone.wait_until_ready(HANG_TIMEOUT_SECONDS).registered_count == 4
+
+
+def test_phone_without_a_ticket_sends_its_key_to_the_successor_of_a_removed_server(
+    sleeping_fleet, tmp_path, free_ports, monkeypatch
+):
+    """operator-13."""
+    recipients, submit_signing_key = [], ClientRequests.submit_signing_key
+
+    def record_key(requests, member, *arguments):
+        recipients.append(member.index)
+        submit_signing_key(requests, member, *arguments)
+
+    monkeypatch.setattr(ClientRequests, "submit_signing_key", record_key)  # of the new server
+    directory = sleeping_fleet.get_peer_directory(sleeping_fleet.peers[1])
+    (directory / "ticket.bin").unlink()
+    with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4], True) as client:
+        submit_removals(sleeping_fleet, tmp_path / "server", 0)
+        wait_until(lambda: client.get_members().removed)
+
+        Phone(directory).run_visit(Application())
+
+    assert recipients == [1]
 
 
 def test_enrollment_directory_lists_a_later_server(sleeping_fleet, tmp_path, free_ports):

@@ -52,6 +52,11 @@ def build_error(status, code, *headers):
     return RawAnswer(status, f"{code}: a message".encode(), headers)
 
 
+def interrupt_answer(body, payload_size):
+    """The connection ends after that many bytes of the payload."""
+    return RawAnswer(200, encode_body(body), (), max(0, len(body.payload) - payload_size))
+
+
 def generate_vector(seed):
     """Vectors differ in one probe of 100, so that a base makes their payloads smaller."""
     vector = np.random.default_rng(0).integers(-1, TASK.class_count, TASK.probe_count, np.int32)

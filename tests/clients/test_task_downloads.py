@@ -2,7 +2,7 @@
 
 import hashlib
 import shutil
-import subprocess
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from tallynet.phone import Application, Outcome, Phone
 from tallynet.voter_protocol.bodies import Body, Transfer, encode_body
 from tallynet.voter_protocol.statements import Task, TaskFile
 from tests.clients import mock_network
+from tests.clients.java import run_program
 from tests.clients.mock_network import TASK, RawAnswer, build_error, generate_vector
 from tests.clients.phones import JavaPhone, PythonPhone
 from tests.learning.keyboard.support import create_task, write_file
@@ -92,34 +93,57 @@ def test_file_that_the_application_cannot_store_is_deleted(network, python_phone
     assert not list_downloads(python_phone.directory)
 
 
-@pytest.mark.parametrize("implementation", ["python", "java"])
-def test_download_of_a_cancelled_task_is_deleted(
-    implementation, tmp_path, network, monkeypatch, request
-):
-    directory = tmp_path / "phone"
-    if implementation == "python":
-        phone = request.getfixturevalue("python_phone")
+@pytest.fixture
+def run_keyboard_visit(tmp_path, network, monkeypatch, java_command, run_java_phone):
+    """Return a function that takes options of the JVM, and returns the visit's output."""
+    directory, keyboard_task = tmp_path / "phone", create_task(tmp_path)
+    monkeypatch.setattr(mock_network, "TASK", task := keyboard_task.create_settings().task)
+    network.enroll_phone(JavaPhone(directory, task, java_command, run_java_phone))
+    keyboard_task.write_file(directory / "shared.task")
+    write_file(directory, "messages.txt", "good\n")
+    return lambda *options: run_program([*java_command, *options, "KeyboardPhone", directory])
 
-        def run_visit():
-            phone.run_visit(VotingApplication())
 
-    else:
-        keyboard_task = create_task(tmp_path)
-        monkeypatch.setattr(mock_network, "TASK", task := keyboard_task.create_settings().task)
-        command, run_phone = map(request.getfixturevalue, ["java_command", "run_java_phone"])
-        network.enroll_phone(JavaPhone(directory, task, command, run_phone))
-        keyboard_task.write_file(directory / "shared.task")
-        write_file(directory, "messages.txt", "good\n")
+@pytest.fixture(params=["python", "java"])
+def run_visit(request):
+    if request.param == "java":
+        return request.getfixturevalue("run_keyboard_visit")
+    return partial(request.getfixturevalue("python_phone").run_visit, VotingApplication())
 
-        def run_visit():
-            subprocess.run([*command, "KeyboardPhone", directory], check=True)
 
+def test_download_of_a_cancelled_task_is_deleted(run_visit, tmp_path, network):
     finish_round(network, 1, FILE)
     serve_part(network, 400)
     run_visit()
-    assert list_downloads(directory)
+    assert list_downloads(tmp_path / "phone")
     finish_round(network, 2, None)
 
     run_visit()
 
-    assert not list_downloads(directory)
+    assert not list_downloads(tmp_path / "phone")
+
+
+def test_unusable_task_and_announced_task_are_each_downloaded_once(run_visit, tmp_path, network):
+    unusable = TaskFile(Task(5, 5, "unusable"), hashlib.sha256(b"x").digest(), 1)
+    contents = {FILE.file_digest: CONTENT, unusable.file_digest: b"x"}
+
+    def serve_file(request, _):
+        content = contents[bytes.fromhex(request.query["file"])]
+        return Body(transfer=Transfer.describe_payload(content, 0), payload=content)
+
+    network.intercept_answers("task", serve_file, count=10)
+    network.decide_round(1, is_final=False)
+    network.results[1] = replace(network.results[1], next_task=unusable, announced_task=FILE)
+    for _ in range(2):
+        run_visit()
+
+    assert len(network.list_requests("task")) == len(list_downloads(tmp_path / "phone")) == 2
+
+
+def test_java_phone_requests_no_file_that_exceeds_its_heap(run_keyboard_visit, network):
+    finish_round(network, 1, replace(FILE, file_size=40 * 2**20))
+    serve_part(network, 400)
+
+    assert "VOTED" in run_keyboard_visit("-Xmx64m")
+
+    assert not network.list_requests("task")

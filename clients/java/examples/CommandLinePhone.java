@@ -1,11 +1,16 @@
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.Paths;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.tallynet.voter.Application;
 import org.tallynet.voter.KeyPairSigningKey;
@@ -24,6 +29,7 @@ public final class CommandLinePhone implements Application {
             "usage: CommandLinePhone key DIRECTORY\n"
                     + "       CommandLinePhone visit DIRECTORY PROBES CLASSES"
                     + " [TIMEOUT_SECONDS [BACKLOG [TASK_DIGEST]]]";
+    private static final Pattern LABELS_NAME = Pattern.compile("labels-([0-9]{1,10})\\.txt");
 
     private final Path directory;
 
@@ -85,9 +91,18 @@ public final class CommandLinePhone implements Application {
         String text =
                 Arrays.stream(labels.classes)
                         .mapToObj(Integer::toString).collect(Collectors.joining(" "));
-        Files.write(
-                directory.resolve("labels-" + labels.roundNumber + ".txt"), Arrays.asList(text));
+        Path temporaryPath = Files.write(directory.resolve("labels.tmp"), Arrays.asList(text));
+        syncPath(temporaryPath);
+        Path path = directory.resolve("labels-" + labels.roundNumber + ".txt");
+        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(directory);
         System.out.println("labels " + labels.roundNumber + " " + labels.participantCount);
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
     }
 
     @Override
@@ -101,7 +116,16 @@ public final class CommandLinePhone implements Application {
     }
 
     @Override
-    public void discardRounds(int firstRound) {
+    public void discardRounds(int firstRound) throws IOException {
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+            for (Path path : paths) {
+                Matcher name = LABELS_NAME.matcher(path.getFileName().toString());
+                if (name.matches() && Long.parseLong(name.group(1)) >= firstRound) {
+                    Files.delete(path);
+                }
+            }
+        }
+        syncPath(directory);
         System.out.println("discard " + firstRound);
     }
 

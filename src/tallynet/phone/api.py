@@ -86,6 +86,9 @@ class PhoneRoutes:
         self._refresh: asyncio.Event | None = None  # set when the request for the status has ended
         self._phone: RunningPhone | None = None
         self._host: EventLoopHost | None = None
+        # It was ready until a write failed. It serves its stored rounds until another one is ready.
+        self._failed_phone: RunningPhone | None = None
+        self._unstored_vote: tuple[int, Vote] | None = None  # with its round; that phone's
         self._obstacle: tuple[Cause, str] = ("catching_up", "this peer is starting")
         self._progress = asyncio.Event()
         self._logged_state: tuple[bool, int] | None = None
@@ -123,12 +126,18 @@ class PhoneRoutes:
 
     def set_obstacle(self, cause: Cause, reason: str) -> None:
         """Detach the phone, which cannot run for that reason."""
+        if cause != "storage_failing":
+            self._failed_phone = self._unstored_vote = None
+        elif self._phone is not None and self._phone.is_ready:
+            self._failed_phone = self._phone
         self._phone, self._host, self._obstacle = None, None, (cause, reason)
+        self.notify_progress()
 
     def notify_progress(self) -> None:
         self._progress.set()
         self._progress.clear()
         self._record_stored_round()
+        self._retire_failed_phone()
         phone = self._phone
         if (
             phone
@@ -139,6 +148,19 @@ class PhoneRoutes:
             if phone.is_ready:
                 self._status_time = -math.inf
 
+    def _retire_failed_phone(self) -> None:
+        if (phone := self._phone) is None or (failed := self._failed_phone) is None:
+            return
+        is_excluded = phone.refusal is not None or phone.state.contradiction is not None
+        if is_excluded or phone.state.generation != failed.state.generation:
+            self._failed_phone = self._unstored_vote = None
+        elif self._ready_phone is not None:
+            with contextlib.suppress(OSError):
+                if self._unstored_vote is not None:
+                    round_number, vote = self._unstored_vote
+                    phone.submit_vote(round_number, vote.vector, vote.digest)
+                self._failed_phone = self._unstored_vote = None
+
     @property
     def _ready_phone(self) -> RunningPhone | None:
         phone, host = self._phone, self._host
@@ -147,7 +169,8 @@ class PhoneRoutes:
     @property
     def _has_changed_task(self) -> bool:
         """Whether any round has had another task than the genesis, which may have returned."""
-        settings = self._phone.state.open_settings if self._phone else None
+        phone = self._phone or self._failed_phone
+        settings = phone.state.open_settings if phone else None
         return settings is not None and settings.has_changed_task
 
     def _has_first_task(self, round_number: int) -> bool:
@@ -158,7 +181,8 @@ class PhoneRoutes:
     @property
     def _open_settings(self) -> Settings:
         """The task of the open round, in the form that the checks of a vote take."""
-        return Settings(**asdict(self._phone.open_task if self._phone else self._settings.task))
+        phone = self._ready_phone or self._failed_phone
+        return Settings(**asdict(phone.open_task if phone else self._settings.task))
 
     def _record_stored_round(self) -> None:
         """After a failed write, the phone's memory can be ahead of its disk."""
@@ -283,15 +307,28 @@ class PhoneRoutes:
 
         def submit_vote() -> VoteResult | None:
             nonlocal pending, vote
-            if (phone := self._ready_phone) is None:
+            if (phone := self._ready_phone or self._failed_phone) is None:
                 return None
             phone.ready_file_digest = submitted.ready_file_digest
             # Only the open round needs the vector, and the phone knows the task of no other one.
-            if round_number == phone.last_decided_round + 1 == phone.state.last_final_round + 1:
+            is_open = (
+                round_number == phone.last_decided_round + 1 == phone.state.last_final_round + 1
+            )
+            if is_open:
                 vote = submitted.parse_vote(self._open_settings, self._has_changed_task)
-            result = VoteResult(VoteState.PENDING)
-            with contextlib.suppress(OSError):  # the phone restarts, with or without the vote
-                result = phone.submit_vote(round_number, vote.vector, vote.digest)
+            result = None
+            if phone is self._ready_phone:
+                with contextlib.suppress(OSError):  # the phone restarts, with or without the vote
+                    result = phone.submit_vote(round_number, vote.vector, vote.digest)
+            if result is None:
+                if is_open and (not self._unstored_vote or self._unstored_vote[0] < round_number):
+                    self._unstored_vote = (round_number, vote)
+                unstored = self._unstored_vote
+                is_kept = unstored and (unstored[0], unstored[1].digest) == (
+                    round_number,
+                    vote.digest,
+                )
+                result = VoteResult(VoteState.PENDING if is_kept else VoteState.CATCHING_UP)
             if result.state is VoteState.PENDING:
                 pending = result
             is_unknown = result.state is VoteState.UNKNOWN and pending is not None and was_open
@@ -330,13 +367,17 @@ class PhoneRoutes:
         def read_labels() -> FinalLabels | None:
             if (phone := self._ready_phone) is None or number > phone.state.last_final_round:
                 return None
-            labels = phone.read_labels(number)
-            if labels is None and number in phone.lost_label_rounds:
-                phone.lost_label_rounds.remove(number)  # the next request searches again
+            if phone.are_labels_lost(number, start_time):
                 raise ApiError(410, "lost", f"no server has the labels of round {number}")
-            return labels
+            return phone.read_labels(number)
 
-        number, seconds = await self._require_final_round(request)
+        number, start_time = parse_path_number(request, "round"), time.monotonic()
+        parse_timeout(request)
+        failed = self._failed_phone
+        is_final = failed and number <= failed.state.last_final_round
+        if failed and is_final and (labels := failed.read_stored_labels(number)):
+            return labels
+        _, seconds = await self._require_final_round(request)
         if (labels := await self._poll_result(read_labels, seconds)) is None:
             message = f"the labels of round {number} are being fetched from the gateways"
             raise ApiError(503, "catching_up", message)

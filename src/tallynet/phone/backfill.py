@@ -4,7 +4,10 @@ Another program may have used the phone's directory: `peer run` skips rounds, an
 `tallynet visit` downloads a task.
 """
 
+import contextlib
+
 from tallynet.phone.interface import FinalLabels, LabelStore, logger
+from tallynet.phone.label_archive import DamagedLabelsError
 from tallynet.phone.platform import ServerError
 from tallynet.phone.results import fetch_old_labels, fetch_old_result
 from tallynet.phone.session import Session
@@ -26,8 +29,11 @@ async def backfill_rounds(
     if downloads and held and learned < last_round:
         await downloads.fetch_round_task(session, url, held.statement)
         task_digests.add(held.statement.task.task_digest)
-    for number in range(max(learned, last_round - (backlog or last_round)) + 1, last_round + 1):
-        labels = await _obtain_labels(session, url, store, number)
+    for number in range(learned + 1, last_round + 1):
+        is_skipped = number <= last_round - (backlog or last_round)
+        labels = await _obtain_labels(session, url, store, number, is_skipped)
+        if is_skipped:
+            continue
         if downloads and labels and labels.task_digest and labels.task_digest not in task_digests:
             result = decode_result(await fetch_old_result(session, url, number))
             await downloads.fetch_round_task(session, url, result)
@@ -35,11 +41,18 @@ async def backfill_rounds(
 
 
 async def _obtain_labels(
-    session: Session, url: str, store: LabelStore, round_number: int
+    session: Session, url: str, store: LabelStore, round_number: int, is_skipped: bool = False
 ) -> FinalLabels | None:
-    if (labels := store.read_labels(round_number)) is not None:
-        return labels
-    previous = store.read_labels(round_number - 1)
+    """With `is_skipped`, it only replaces a damaged file, which would stop the learner."""
+    damaged_path, previous = None, None
+    try:
+        if (labels := store.read_labels(round_number)) is not None or is_skipped:
+            return labels
+    except DamagedLabelsError as damage:
+        logger.warning("%s", damage)
+        damaged_path = damage.path
+    with contextlib.suppress(DamagedLabelsError):
+        previous = store.read_labels(round_number - 1)
     base = None if previous is None else previous.labels
     try:
         labels = await fetch_old_labels(session, url, round_number, base)
@@ -47,6 +60,8 @@ async def _obtain_labels(
         if error.code != "labels_lost":
             raise
         logger.warning("round %d counts as a round without labels: %s", round_number, error)
+        if damaged_path is not None:
+            damaged_path.unlink()
         return None
     store.accept_labels(labels)
     return labels

@@ -7,6 +7,8 @@ from tallynet.voter_protocol.bodies import Body
 from tallynet.voter_protocol.certificates import Signed, VerificationError, is_receipt_violated
 from tallynet.voter_protocol.statements import Confirmation, Participation, Receipt, Result
 
+MAX_CHECK_COUNT = 4  # in one visit; the parts of a vote need most of the burst of 32 requests
+
 
 class Confirmer:
     def __init__(self, session: Session) -> None:
@@ -30,7 +32,8 @@ class Confirmer:
             raise VerificationError("the participation has another round, voter or decision_hash")
         state.record_participation(participation, result.attempt)
         session.application.accept_participation(result.round_number, participation.is_counted)
-        if (unchecked := state.unchecked) and unchecked.result == result_certificate:
+        matches = (item for item in state.unchecked_receipts if item.result == result_certificate)
+        if unchecked := next(matches, None):
             receipt = Receipt.decode_record(unchecked.receipt.statement)
             if is_receipt_violated(receipt, result, participation):
                 state.violation = unchecked.receipt, unchecked.result, certificate
@@ -39,10 +42,18 @@ class Confirmer:
                     f"round {result.round_number} does not count the vote of its receipt",
                     [item.encode_record() for item in state.violation],
                 )
-            state.unchecked = None
+            state.unchecked_receipts.remove(unchecked)
         state.is_confirmed |= result.round_number > state.last_final_round
         state.is_registered = True
         session.save_state()
+
+    async def check_receipts(self, url: str) -> None:
+        """A failure must not keep the phone from voting, so the next visit repeats the check."""
+        try:
+            for unchecked in self._session.state.unchecked_receipts[::-1][:MAX_CHECK_COUNT]:
+                await self.confirm_result(url, unchecked.result)
+        except SERVER_ERRORS as error:
+            log_failure(url, error)
 
     async def send_evidence(self, result_certificate: Signed) -> None:
         """Show every server the phone's own result, at most once in a visit."""

@@ -1,6 +1,8 @@
 """A phone's directory: its key, ticket and first server list at the top, the rest in `state/`."""
 
 import contextlib
+import math
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,7 +11,8 @@ import msgspec
 from tallynet.errors import OperatorError
 from tallynet.phone.label_archive import LabelArchive
 from tallynet.phone.peer_database import import_peer_database
-from tallynet.phone.registration import KeyRegistration
+from tallynet.phone.platform import ServerError
+from tallynet.phone.registration import REPEAT_INTERVAL_SECONDS, KeyRegistration
 from tallynet.phone.state import PhoneState, read_state, write_state
 from tallynet.runtime.database import DATABASE_NAME
 from tallynet.runtime.directory import (
@@ -24,13 +27,13 @@ from tallynet.runtime.directory import (
     read_genesis,
 )
 from tallynet.runtime.documents import parse_file
-from tallynet.runtime.files import replace_file
-from tallynet.voter_protocol.certificates import Signed
+from tallynet.runtime.files import is_existing_path, replace_file
+from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.keys import SigningKey, derive_signing_key
 from tallynet.voter_protocol.statements import ServerList, Task, Ticket
 
-# The newest `ServerList`. It supplies only addresses, to a phone that has lost `state/`.
+# The newest `ServerList`. It supplies fallback addresses to a phone that has lost `state/`.
 ADDRESS_LIST_NAME = "newest_server_list.bin"
 
 
@@ -42,21 +45,24 @@ class Credentials(NamedTuple):
 
 
 class PhoneDirectory:
-    """A directory without a ticket is a peer's, whose phone asks a server for the server list."""
+    """A directory without a ticket is a peer's, whose phone asks a server for the server list.
+
+    Only the methods that begin with `fetch` may outlive the directory's lock: they write nothing.
+    """
 
     def __init__(self, path: Path, task: Task | None = None) -> None:
         self.path, self.state_path = path, path / PHONE_STATE_NAME
         self._key = derive_signing_key((path / KEY_NAME).read_bytes())
-        self._shipped: tuple[bytes, ServerList] | None = None
-        self._address_version = (1, 0)  # sequence and issue time of the list outside `state/`
+        self._address_list: ServerList | None = None  # the newest one outside `state/`
         self._generation = 0  # of the state to which the label archive belongs
+        self._next_fetch_time = -math.inf
+        self.archive = LabelArchive(path)
         self.registration: KeyRegistration | None = None
-        has_config, has_ticket = (path / CONFIG_NAME).exists(), (path / TICKET_NAME).exists()
-        member = load_peer_config(path).member if has_config else None
+        member = load_peer_config(path).member if is_existing_path(path / CONFIG_NAME) else None
         self.host = member.host if member else ""
         self._authorization = msgspec.msgpack.encode(member) if member and member.signature else b""
-        if has_ticket:
-            self.index = self._read_ticket().voter
+        if is_existing_path(path / TICKET_NAME):
+            self.index = self._read_ticket()[1].voter
         elif member is not None and member.is_intermittent:
             self.index = member.index
             self.registration = KeyRegistration(load_peer_directory(path), self._key.public_key)
@@ -70,74 +76,116 @@ class PhoneDirectory:
             task = Task(settings.probe_count, settings.class_count, settings.task_digest)
         self.task = task
 
-    def load_phone(self, timeout_seconds: float) -> tuple[Credentials, PhoneState]:
-        """Raise `ServerError` or `RefusedError` if no server supplies a list that is needed."""
-        if self.state_path.exists():
-            state = read_state(self.state_path)
-        elif self.registration is not None:
-            first_list, newest_list = self.registration.send_key(timeout_seconds)
-            state = self._create_state(first_list, newest_list)
+    def fetch_first_lists(self, timeout_seconds: float) -> tuple[ServerList, ServerList] | None:
+        """Return the argument of `load_phone`, or raise `ServerError` or `RefusedError`."""
+        if self.registration is None or is_existing_path(self.state_path):
+            return None
+        return self.registration.send_key(timeout_seconds)
+
+    def fetch_server_list(self, timeout_seconds: float) -> ServerList | None:
+        """See `Platform.fetch_server_list`. It needs the files of a peer."""
+        if time.monotonic() < self._next_fetch_time:
+            return None
+        try:
+            registration = self.registration or KeyRegistration(
+                load_peer_directory(self.path), self._key.public_key
+            )
+            return registration.send_key(timeout_seconds)[1]
+        except (ServerError, OperatorError):
+            return None
+        finally:
+            self._next_fetch_time = time.monotonic() + REPEAT_INTERVAL_SECONDS
+
+    def load_phone(
+        self, first_lists: tuple[ServerList, ServerList] | None
+    ) -> tuple[Credentials, PhoneState]:
+        if first_lists is not None:
+            state = self._create_state(*first_lists)
             write_state(self.state_path, state)
+        elif self.registration is not None or is_existing_path(self.state_path):
+            state = read_state(self.state_path)
         else:
-            assert self._shipped is not None
-            state = self._create_state(self._shipped[1])
+            state = self._create_state(self._read_shipped_list())
         network_id = state.server_list.network_id
-        ticket, shipped_list = self._shipped or (
-            Ticket(
-                network_id, self.index, self._key.public_key, self._authorization
-            ).encode_record(),
-            state.fetched_list or state.server_list,
-        )
-        if (network_id, state.voter) != (shipped_list.network_id, self.index):
+        shipped_list = state.fetched_list or state.server_list
+        if self.registration is None:
+            encoded_ticket, ticket = self._read_ticket()  # it may have been issued again
+            with contextlib.suppress(OperatorError):  # the state has a list too
+                shipped_list = self._read_shipped_list()
+        else:
+            ticket = Ticket(network_id, self.index, self._key.public_key, self._authorization)
+            encoded_ticket = ticket.encode_record()
+        if (network_id, state.voter) != (ticket.network_id, ticket.voter):
             raise OperatorError(
                 f"{self.state_path} belongs to another network or phone than {TICKET_NAME}"
             )
-        with contextlib.suppress(OSError, FormatError):
-            stored = ServerList.decode_record((self.path / ADDRESS_LIST_NAME).read_bytes())
-            is_later = stored.is_later_than(shipped_list.sequence, shipped_list.issue_time)
-            if stored.network_id == network_id and is_later:
-                shipped_list = stored
-        self._address_version = shipped_list.sequence, shipped_list.issue_time
+        self._load_address_list(state, shipped_list)
         self._generation = state.generation
         self._import_archived_result(state)
-        return Credentials(self._key, ticket, shipped_list, self.task), state
+        return Credentials(self._key, encoded_ticket, shipped_list, self.task), state
 
     def write_state(self, state: PhoneState) -> None:
         if state.generation != self._generation:  # first, so that a crash repeats it
-            LabelArchive(self.path).discard_rounds(state.first_discarded_round)
+            self.archive.discard_rounds(state.first_discarded_round)
             self._generation = state.generation
         write_state(self.state_path, state)
-        if (newest := state.server_list).is_later_than(*self._address_version):
-            self._address_version = newest.sequence, newest.issue_time
+        held, stored = state.server_list, self._address_list
+        is_needed = state.fallback_list and stored and _is_later(stored, held)
+        if held != stored and not is_needed:
+            self._address_list = held
             with contextlib.suppress(OSError):  # only `state/` must be writable
-                replace_file(self.path / ADDRESS_LIST_NAME, newest.encode_record())
+                replace_file(self.path / ADDRESS_LIST_NAME, held.encode_record())
+
+    def _load_address_list(self, state: PhoneState, shipped_list: ServerList) -> None:
+        """That file has no signature, so it supplies only fallback addresses."""
+        try:
+            stored = ServerList.decode_record((self.path / ADDRESS_LIST_NAME).read_bytes())
+        except FileNotFoundError:
+            self._address_list = state.server_list if state.server_list == shipped_list else None
+        except (OSError, FormatError):
+            self._address_list = None
+        else:
+            self._address_list = stored
+            if state.fallback_list is None and _is_later(stored, state.server_list):
+                state.fallback_list = stored
 
     def _import_archived_result(self, state: PhoneState) -> None:
         """The label archive can outlive a state, and must be of the servers' chain too."""
-        archive = LabelArchive(self.path)
         with contextlib.suppress(OperatorError):  # a damaged file is never served
-            if (number := archive.find_last_round()) > state.last_final_round and (
-                labels := archive.read_labels(number)
+            if (number := self.archive.find_last_round()) > state.last_final_round and (
+                labels := self.archive.read_labels(number)
             ):
                 state.imported_result = (number, bytes.fromhex(labels.decision_hash))
 
     def _create_state(self, first_list: ServerList, newest: ServerList | None = None) -> PhoneState:
         state = PhoneState(server_list=first_list, voter=self.index, fetched_list=newest)
-        if self.registration is not None and (self.path / STATE_NAME / DATABASE_NAME).exists():
+        if self.registration and is_existing_path(self.path / STATE_NAME / DATABASE_NAME):
             import_peer_database(self.registration.directory, state)
         return state
 
-    def _read_ticket(self) -> Ticket:
+    def _read_ticket(self) -> tuple[bytes, Ticket]:
         path = self.path / TICKET_NAME
         encoded, ticket = parse_file(path, lambda content: (content, Ticket.decode_record(content)))
-        shipped_list = parse_file(self.path / SERVER_LIST_NAME, _decode_server_list)
         if ticket.public_key != self._key.public_key:
             raise OperatorError(f"{path} is for another key than {KEY_NAME}")
-        if ticket.network_id != shipped_list.network_id:
-            raise OperatorError(f"{path} is of another network than the server list")
-        self._shipped = encoded, shipped_list
-        return ticket
+        return encoded, ticket
+
+    def _read_shipped_list(self) -> ServerList:
+        shipped_list = parse_file(self.path / SERVER_LIST_NAME, _decode_server_list)
+        if shipped_list.network_id != self._read_ticket()[1].network_id:
+            message = f"{self.path / TICKET_NAME} is of another network than the server list"
+            raise OperatorError(message)
+        return shipped_list
+
+
+def _is_later(server_list: ServerList, other: ServerList) -> bool:
+    return server_list.is_later_than(other.sequence, other.issue_time)
 
 
 def _decode_server_list(content: bytes) -> ServerList:
-    return ServerList.decode_record(Signed.decode_record(content).statement)
+    """Its signature serves as its checksum."""
+    signed = Signed.decode_record(content)
+    server_list = ServerList.decode_record(signed.statement)
+    if not signed.is_signed_by(OPERATOR_SIGNER, server_list.operator_key):
+        raise ValueError("it is damaged: its signature does not match")
+    return server_list

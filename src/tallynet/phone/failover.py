@@ -34,6 +34,8 @@ class ServerHints:
     """What outlives a visit."""
 
     retry_times: dict[str, float] = field(default_factory=dict)  # by URL: `Retry-After` ends
+    # The same for the reads of a running phone, whose limits must not delay its vote.
+    read_retry_times: dict[str, float] = field(default_factory=dict)
     last_url: str | None = None  # a running phone stays with it until it fails
 
 
@@ -44,17 +46,19 @@ class Failover:
         hints: ServerHints,
         timeout_seconds: float,
         max_backoff_seconds: float = MAX_BACKOFF_SECONDS,
+        is_read: bool = False,
     ) -> None:
+        self.failure_count = 0
         self.failures: dict[str, str] = {}
         self._platform = platform
         self._hints = hints
+        self._retry_times = hints.read_retry_times if is_read else hints.retry_times
         self._deadline = platform.read_time() + timeout_seconds
         self._max_backoff_seconds = max_backoff_seconds
         self._failed_urls: set[str] = set()  # in this pass
         self._overloaded_urls: set[str] = set()  # a part of them
         self._refusing_urls: dict[str, str] = {}  # by error code
         self._backoff_seconds = 1.0
-        self._failure_count = 0
 
     @property
     def remaining_seconds(self) -> float:
@@ -62,7 +66,7 @@ class Failover:
 
     @property
     def connect_timeout_seconds(self) -> float:
-        is_quick = self._failure_count < QUICK_CONNECT_COUNT
+        is_quick = self.failure_count < QUICK_CONNECT_COUNT
         return QUICK_CONNECT_TIMEOUT_SECONDS if is_quick else CONNECT_TIMEOUT_SECONDS
 
     async def select_server(self, urls: Sequence[str]) -> str | None:
@@ -88,21 +92,23 @@ class Failover:
 
     def get_retry_delay(self, url: str) -> float:
         now = self._platform.read_time()
-        return max(0.0, self._hints.retry_times.get(url, now) - now)
+        return max(0.0, self._retry_times.get(url, now) - now)
 
     def record_retry_after(self, url: str, error: ServerError) -> None:
-        self._hints.retry_times[url] = self._platform.read_time() + error.retry_after_seconds
+        self._retry_times[url] = self._platform.read_time() + error.retry_after_seconds
 
-    def record_failure(self, url: str, error: ServerError, server_count: int) -> None:
+    def record_failure(self, url: str, error: ServerError, urls: Sequence[str]) -> None:
+        """`urls` has one entry for each listed server. Those behind a load balancer share one."""
         self._failed_urls.add(url)
-        self._failure_count += 1
+        self.failure_count += 1
         if error.code == "overloaded":
             self._overloaded_urls.add(url)
         if self._hints.last_url == url:
             self._hints.last_url = None
         if self.remaining_seconds > 0 or url not in self.failures:  # the deadline is no cause
             self.failures[url] = str(error)
-        if error.code in PERMANENT_CODES and (
-            server_count == 1 or self._refusing_urls.setdefault(error.code, url) != url
-        ):
-            raise RefusedError(error.code, error.message) from error
+        if error.code in PERMANENT_CODES:
+            other_url = self._refusing_urls.get(error.code)
+            self._refusing_urls[error.code] = url
+            if len(urls) == 1 or (other_url and (other_url != url or urls.count(url) > 1)):
+                raise RefusedError(error.code, error.message) from error

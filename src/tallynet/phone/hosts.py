@@ -9,10 +9,16 @@ from functools import partial
 from typing import Any, TypeVar
 
 from tallynet.phone.directory import PhoneDirectory
-from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS, HttpRequest, ServerError
+from tallynet.phone.platform import (
+    CONNECT_TIMEOUT_SECONDS,
+    SOCKET_TIMEOUT_SECONDS,
+    HttpRequest,
+    ServerError,
+)
 from tallynet.phone.state import PhoneState
 from tallynet.phone.transport import HttpsTransport
 from tallynet.runtime.tasks import run_in_thread
+from tallynet.voter_protocol.statements import ServerList
 
 _Result = TypeVar("_Result")
 
@@ -49,6 +55,10 @@ class BlockingHost:
         if (registration := self._directory.registration) is not None and registration.is_due:
             with contextlib.suppress(ServerError):
                 await self._call_blocking(partial(registration.send_key, SOCKET_TIMEOUT_SECONDS))
+
+    async def fetch_server_list(self, timeout_seconds: float) -> ServerList | None:
+        seconds = min(timeout_seconds, 2 * CONNECT_TIMEOUT_SECONDS)  # the port may be private
+        return await self._call_blocking(partial(self._directory.fetch_server_list, seconds))
 
     def write_state(self, state: PhoneState) -> None:
         self._directory.write_state(state)

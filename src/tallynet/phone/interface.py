@@ -37,7 +37,10 @@ class Application:
     has_task_of_phone = True
 
     def accept_labels(self, labels: FinalLabels) -> None:
-        """Receive the labels of each final round, in the order of rounds."""
+        """Receive the labels of each final round, in the order of rounds.
+
+        Fsync what you keep of them before you return: they do not come again.
+        """
 
     def compute_vote(self, round_number: int) -> ArrayLike | None:
         """Return a class or -1 for each probe, or None to send no vote in this visit.
@@ -65,7 +68,10 @@ class Application:
         return True
 
     def discard_rounds(self, first_round: int) -> None:
-        """The operator has recovered the network: the labels from `first_round` on are void."""
+        """The operator has recovered the network: the labels from `first_round` on are void.
+
+        Fsync their removal before you return.
+        """
 
     def accept_participation(self, round_number: int, is_counted: bool) -> None:
         """The servers have certified whether the round's result counts a vote of this phone."""

@@ -53,9 +53,10 @@ class Phone:
             contextlib.closing(BlockingHost(self._files)) as host,
         ):
             try:
-                (key, ticket, shipped_list, task), state = self._files.load_phone(timeout)
+                first_lists = self._files.fetch_first_lists(timeout)
             except ServerError as error:
                 return VisitReport(Outcome.TIMED_OUT, 1, {"the servers": error.message})
+            (key, ticket, shipped_list, task), state = self._files.load_phone(first_lists)
             failover = Failover(host, self._hints, deadline - time.monotonic())
             session = Session(
                 state, shipped_list, key, application, failover, host, has_task, ticket

@@ -9,6 +9,7 @@ from random import Random
 from typing import Any, NamedTuple, Protocol
 
 from tallynet.phone.state import PhoneState
+from tallynet.voter_protocol.statements import ServerList
 
 CONNECT_TIMEOUT_SECONDS = 4.0
 SOCKET_TIMEOUT_SECONDS = 15.0  # a server may take 10 s to collect a certificate
@@ -22,6 +23,14 @@ class ServerError(Exception):
         self.code = code
         self.message = message
         self.retry_after_seconds = retry_after_seconds
+
+
+class IncompleteAnswerError(ServerError):
+    """An answer with the status 200 or 202 has ended before its declared length."""
+
+    def __init__(self, status: int, content: bytes) -> None:
+        super().__init__("interrupted", f"the answer has ended after {len(content)} bytes")
+        self.status, self.content = status, content
 
 
 class HttpRequest(NamedTuple):
@@ -45,10 +54,13 @@ class Platform(Protocol):
     async def sleep(self, seconds: float) -> None: ...
 
     async def send_request(self, request: HttpRequest) -> tuple[int, bytes]:
-        """Return 200 or 202 and the content, which may be cut short, or raise `ServerError`."""
+        """Return 200 or 202 and the complete content, or raise `ServerError`."""
 
     async def register_signing_key(self) -> None:
         """Send the key to a server, if the phone's entry in the registry may lack it."""
+
+    async def fetch_server_list(self, timeout_seconds: float) -> ServerList | None:
+        """Return the newest list from a server's peer port, if the phone can connect to one."""
 
     def write_state(self, state: PhoneState) -> None:
         """Return once it is fsynced."""

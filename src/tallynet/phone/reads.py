@@ -26,7 +26,8 @@ async def read_target(
     read = Read(session.state.server_list.network_id, session.state.voter, target)
     request = Body(signed=session.sign_statement(read))
     _, answer = await session.send_request(url, "read", request, None, timeout_seconds)
-    head, content = require_section(answer.response, "response"), answer.payload or b""
+    head = require_section(answer.response, "response")
+    content = require_section(answer.payload, "payload")
     if head.status_code == 503 or not head.content_type.isprintable():
         raise ServerError("unavailable", f"the answer to {target.partition('?')[0]} is 503")
     return Response(content, head.content_type, head.status_code)

@@ -6,18 +6,18 @@ with the server lists. The server has a decision record that key.
 
 import math
 import random
-import socket
 import time
 
 from tallynet.phone.interface import RefusedError
 from tallynet.phone.platform import CONNECT_TIMEOUT_SECONDS, ServerError
-from tallynet.phone.transport import select_source_address
+from tallynet.phone.transport import connect_socket
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import build_registry
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.framing import LENGTH_BYTES, encode_record
 from tallynet.runtime.handshake import (
+    MAX_CONTACT_COUNT,
     PREAMBLE_BYTES,
     Authenticator,
     ExcludedError,
@@ -66,30 +66,39 @@ class KeyRegistration:
             directory.config.key_orders,
         )
         servers = [*directory.contacts, *map(registry.members.__getitem__, registry.servers)]
-        reason = "the deadline has passed"
-        for server in random.SystemRandom().sample(servers, len(servers)):
-            if (seconds := min(CONNECT_TIMEOUT_SECONDS, deadline - time.monotonic())) <= 0:
-                break
+        pending = random.SystemRandom().sample(servers, len(servers))
+        known_indices = {server.index for server in servers}
+        reason, lists = "the deadline has passed", list[ServerList]()
+        while pending and (remaining_seconds := deadline - time.monotonic()) > 0:
+            server, seconds = pending.pop(), min(CONNECT_TIMEOUT_SECONDS, remaining_seconds)
             try:
-                lists = self._ask_server(authenticator, server, seconds)
+                received_lists, contacts = self._ask_server(authenticator, server, seconds)
             except ExcludedError as error:
                 raise RefusedError(_EXCLUSION_CODES[error.exclusion], str(error)) from error
             except (OSError, WireError) as error:
                 reason = reason if reason == NO_LIST_REASON else f"peer {server.index}: {error}"
                 continue
-            if lists:
-                self._send_time = time.monotonic()
-                return lists[0], lists[-1]
-            reason = NO_LIST_REASON
-        raise ServerError("no_server_list", reason)
+            reason, lists = NO_LIST_REASON, received_lists or lists
+            # It may have been removed, also without its knowledge, so a successor gets the key too.
+            successors = [item for item in contacts if item.index not in known_indices]
+            known_indices.update(item.index for item in successors)
+            pending += random.SystemRandom().sample(successors, len(successors))
+            is_removed = contacts and server.index not in (item.index for item in contacts)
+            if lists and not successors and (not is_removed or len(contacts) == MAX_CONTACT_COUNT):
+                break
+        if not lists:
+            raise ServerError("no_server_list", reason)
+        self._send_time = time.monotonic()
+        return lists[0], lists[-1]
 
     def _ask_server(
         self, authenticator: Authenticator, server: Member, timeout_seconds: float
-    ) -> list[ServerList]:
+    ) -> tuple[list[ServerList], tuple[Member, ...]]:
         initiator = authenticator.start_handshake(server, b"", self._signing_key)
-        source = select_source_address(authenticator.member.host, server.host)
         with (
-            socket.create_connection((server.host, server.port), timeout_seconds, source) as link,
+            connect_socket(
+                authenticator.member.host, server.host, server.port, timeout_seconds
+            ) as link,
             link.makefile("rb") as reader,
         ):
             link.sendall(authenticator.preamble + encode_record(initiator.request))
@@ -101,4 +110,5 @@ class KeyRegistration:
         orders = self._keyring.select_orders(response.key_orders)
         signed = (Signed.decode_record(o.server_list) for o in orders if o.action == "publish")
         lists = [item.content for item in self._keyring.server_lists]
-        return lists + [ServerList.decode_record(item.statement) for item in signed]
+        lists += [ServerList.decode_record(item.statement) for item in signed]
+        return lists, response.contacts

@@ -1,6 +1,7 @@
 """`GET /v1/state`: verifies and stores the next result."""
 
 import hashlib
+from collections.abc import Callable
 
 import msgspec
 
@@ -64,11 +65,20 @@ async def fetch_old_labels(
 ) -> FinalLabels:
     """The phone knows the round to be final. `base` has the labels of the previous one."""
     query: dict[str, int | str] = {"after": round_number - 1, "base": int(base is not None)}
-    _, answer = await session.send_request(url, "state", None, query)
+    download = session.state.old_downloads.get(round_number)
+    _, answer = await session.send_request(url, "state", None, query | _build_resumption(download))
     _, result = _verify_old_result(session, answer, round_number)
     has_base = require_section(answer.transfer, "transfer").base_round > 0
-    codec = PayloadCodec(result.task, base if has_base else None)
-    labels = codec.decode_result(require_section(answer.payload, "payload"), result)
+
+    def store_download(value: Download | None) -> None:
+        session.state.set_old_download(round_number, value)
+        session.save_state()
+
+    _, labels = _assemble_labels(
+        result, answer, base if has_base else None, download, store_download
+    )
+    if download is not None:
+        store_download(None)
     return describe_labels(result, labels)
 
 
@@ -135,9 +145,13 @@ def _build_query(state: PhoneState, backlog: int | None) -> dict[str, int | str]
         query["decided"] = 1
     if backlog:
         query["backlog"] = backlog
-    if download := state.download:
-        query |= {"payload": download.payload_digest.hex(), "offset": len(download.prefix)}
-    return query
+    return query | _build_resumption(state.download)
+
+
+def _build_resumption(download: Download | None) -> dict[str, int | str]:
+    if download is None:
+        return {}
+    return {"payload": download.payload_digest.hex(), "offset": len(download.prefix)}
 
 
 def _decode_settings(answer: Body) -> PhoneSettings:
@@ -166,38 +180,53 @@ def _accept_result(
     elif backlog and answer.transfer is None:
         held = HeldResult(certificate, b"")
     else:
-        held = HeldResult(certificate, _assemble_labels(session, result, answer))
+        held = HeldResult(certificate, _assemble_next_labels(session, result, answer))
     state.add_result(held)
     state.open_settings = settings
     session.save_state()
 
 
-def _assemble_labels(session: Session, result: Result, answer: Body) -> bytes:
+def _assemble_next_labels(session: Session, result: Result, answer: Body) -> bytes:
     """Return the verified labels as a payload without a base."""
-    state, transfer = session.state, require_section(answer.transfer, "transfer")
+    state = session.state
+
+    def store_download(value: Download | None) -> None:
+        state.download = value
+        session.save_state()
+
+    base = _get_base(state, result, require_section(answer.transfer, "transfer").base_round)
+    payload, labels = _assemble_labels(result, answer, base, state.download, store_download)
+    return payload if base is None else PayloadCodec(result.task).encode_payload(labels)
+
+
+def _assemble_labels(
+    result: Result,
+    answer: Body,
+    base: Vector | None,
+    download: Download | None,
+    store_download: Callable[[Download | None], None],
+) -> tuple[bytes, Labels]:
+    """Return the whole payload and its verified labels. `answer` may continue `download`."""
+    transfer = require_section(answer.transfer, "transfer")
     payload = require_section(answer.payload, "payload")
     if transfer.size > (limit := compute_max_payload_size(result.task)):
         raise FormatError(f"the transfer's size is {transfer.size}; the limit is {limit}")
-    base = _get_base(state, result, transfer.base_round)
     if transfer.offset:
-        download, start = state.download, (transfer.payload_digest, transfer.offset)
+        start = transfer.payload_digest, transfer.offset
         if download is None or (download.payload_digest, len(download.prefix)) != start:
             raise FormatError(f"the transfer's offset {transfer.offset} was not requested")
         payload = download.prefix + payload
     if len(payload) < transfer.size:
-        state.download = Download(transfer.payload_digest, payload)
-        session.save_state()
+        store_download(Download(transfer.payload_digest, payload))
         raise ServerError("interrupted", f"{len(payload)} of {transfer.size} bytes have arrived")
     try:
         if hashlib.sha256(payload).digest() != transfer.payload_digest:
             raise VerificationError("the payload does not match payload_digest")
-        labels = PayloadCodec(result.task, base).decode_result(payload, result)
+        return payload, PayloadCodec(result.task, base).decode_result(payload, result)
     except (FormatError, VerificationError):
-        if state.download is not None:
-            state.download = None
-            session.save_state()
+        if download is not None:
+            store_download(None)
         raise
-    return payload if base is None else PayloadCodec(result.task).encode_payload(labels)
 
 
 def _get_base(state: PhoneState, result: Result, base_round: int) -> Vector | None:

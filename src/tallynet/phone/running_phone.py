@@ -50,7 +50,8 @@ class _ChainState:
     was_ready: bool = False
     # Of the round that was open at the proof of freshness.
     sent_digests: dict[bytes, bool] = field(default_factory=dict)
-    lost_label_rounds: set[int] = field(default_factory=set)
+    # By round, the start of the last fetch that has found its labels lost.
+    loss_times: dict[int, float] = field(default_factory=dict)
 
 
 class RunningPhone:
@@ -87,10 +88,6 @@ class RunningPhone:
         is_excluded = self.refusal is not None or state.contradiction is not None
         has_settings = state.open_settings is not None  # a recovery can discard them
         return chain.was_ready and state.is_registered and has_settings and not is_excluded
-
-    @property
-    def lost_label_rounds(self) -> set[int]:
-        return self._chain.lost_label_rounds
 
     @property
     def _chain(self) -> _ChainState:
@@ -160,16 +157,20 @@ class RunningPhone:
 
     def read_labels(self, round_number: int) -> FinalLabels | None:
         """Return the labels of a final round, or None while they are being fetched."""
-        labels = self._read_stored_labels(round_number)
+        labels = self.read_stored_labels(round_number)
         if labels is None:
             self._start_fetch(("labels", round_number), partial(self._fetch_labels, round_number))
         return labels
+
+    def are_labels_lost(self, round_number: int, start_time: float) -> bool:
+        """Lost labels can return, so only a fetch that has begun since `start_time` counts."""
+        return self._chain.loss_times.get(round_number, -math.inf) >= start_time
 
     async def try_servers(
         self, use_server: Callable[[Session, str], Awaitable[_Result]], timeout_seconds: float
     ) -> _Result | None:
         """Return None after `timeout_seconds`. Raise `RefusedError` if a retry will not help."""
-        session = self._create_session(timeout_seconds)
+        session = self._create_session(timeout_seconds, is_read=True)
         return await session.try_servers(partial(use_server, session))
 
     @property
@@ -184,8 +185,10 @@ class RunningPhone:
         is_current = status is not None and status.last_decided_round == self.last_decided_round
         return status.attempt if status is not None and is_current else 1
 
-    def _create_session(self, timeout_seconds: float) -> Session:
-        failover = Failover(self._platform, self.hints, timeout_seconds, MAX_BACKOFF_SECONDS)
+    def _create_session(self, timeout_seconds: float, is_read: bool = False) -> Session:
+        failover = Failover(
+            self._platform, self.hints, timeout_seconds, MAX_BACKOFF_SECONDS, is_read
+        )
         key, ticket, shipped_list, _ = self._credentials
         return Session(
             self.state,
@@ -250,7 +253,7 @@ class RunningPhone:
             self._start_fetch(("participation", round_number), fetch)
         return VoteResult(VoteState.UNKNOWN if record.is_counted else VoteState.PENDING)
 
-    def _read_stored_labels(self, round_number: int) -> FinalLabels | None:
+    def read_stored_labels(self, round_number: int) -> FinalLabels | None:
         with contextlib.suppress(OperatorError):  # the file is damaged, and is fetched again
             labels = self._labels.read_labels(round_number)
             decision_hash = bytes.fromhex(labels.decision_hash) if labels else b""
@@ -259,11 +262,13 @@ class RunningPhone:
 
     def _start_fetch(self, key: Hashable, fetch: Callable[[Session, str], Awaitable[bool]]) -> None:
         async def run_fetch() -> None:
+            start_time = self._platform.read_time()
             try:
                 await self.try_servers(fetch, FETCH_TIMEOUT_SECONDS)
             except RefusedError as error:
                 if error.code == "labels_lost" and isinstance(key, tuple):
-                    self.lost_label_rounds.add(key[1])
+                    self._chain.loss_times[key[1]] = start_time
+                    self._platform.notify_progress()
                 await self._platform.sleep(self._retry_delay_seconds)
             self._fetches.remove(key)
             self._platform.notify_progress()
@@ -273,10 +278,10 @@ class RunningPhone:
             self._platform.start_task(run_fetch())
 
     async def _fetch_labels(self, round_number: int, session: Session, url: str) -> bool:
-        previous = self._read_stored_labels(round_number - 1)
+        previous = self.read_stored_labels(round_number - 1)
         base = None if previous is None else previous.labels
         self._labels.accept_labels(await fetch_old_labels(session, url, round_number, base))
-        self.lost_label_rounds.discard(round_number)
+        self._chain.loss_times.pop(round_number, None)
         return True
 
     async def _fetch_participation(self, round_number: int, session: Session, url: str) -> bool:
@@ -300,7 +305,8 @@ class RunningPhone:
 
         while True:
             try:
-                await self.try_servers(watch_server, math.inf)
+                session = self._create_session(math.inf)
+                await session.try_servers(partial(watch_server, session))
             except RefusedError:
                 self._request_visit(is_registered=False)  # the visit learns the same refusal
                 await self._platform.sleep(self._retry_delay_seconds)

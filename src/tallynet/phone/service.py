@@ -11,7 +11,6 @@ from tallynet.phone.api import PhoneRoutes
 from tallynet.phone.directory import Credentials, PhoneDirectory
 from tallynet.phone.hosts import EventLoopHost
 from tallynet.phone.interface import RefusedError
-from tallynet.phone.label_archive import LabelArchive
 from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS, ServerError
 from tallynet.phone.running_phone import RETRY_DELAY_SECONDS, RunningPhone
 from tallynet.phone.state import DamagedStateError, PhoneState
@@ -44,7 +43,7 @@ async def serve_phone(directory: PeerDirectory, report_start: Callable[[], None]
         report_start()
         while True:
             try:
-                await _run_phone(directory, files, routes)
+                await _run_phone(files, routes)
             except OSError as error:  # the next phone has only what the disk holds
                 log_warning("storage_unavailable", reason=str(error))
                 routes.set_obstacle("storage_failing", f"this peer cannot write: {error}")
@@ -57,21 +56,24 @@ async def serve_phone(directory: PeerDirectory, report_start: Callable[[], None]
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
 
-async def _run_phone(directory: PeerDirectory, files: PhoneDirectory, routes: PhoneRoutes) -> None:
-    credentials, state = await run_in_thread(partial(_load_phone, files))
-    archive = LabelArchive(directory.path, directory.config.retained_label_rounds)
+async def _run_phone(files: PhoneDirectory, routes: PhoneRoutes) -> None:
+    credentials, state = await _load_phone(files)
     with contextlib.closing(EventLoopHost(files, routes.notify_progress)) as host:
         host.write_state(state)  # a disk that has failed must work again before the phone does
-        routes.attach_phone(phone := RunningPhone(host, credentials, state, archive), host)
+        routes.attach_phone(phone := RunningPhone(host, credentials, state, files.archive), host)
         phone.start_tasks()
         raise await asyncio.shield(host.failure)
 
 
-def _load_phone(files: PhoneDirectory) -> tuple[Credentials, PhoneState]:
-    """A damaged state counts as a lost disk, as that of a peer does."""
-    try:
-        return files.load_phone(SOCKET_TIMEOUT_SECONDS)
-    except DamagedStateError as error:
-        log_warning("database_damaged", reason=str(error))
-        files.state_path.replace(files.state_path.with_suffix(".damaged"))
-        return files.load_phone(SOCKET_TIMEOUT_SECONDS)
+async def _load_phone(files: PhoneDirectory) -> tuple[Credentials, PhoneState]:
+    """A damaged state counts as a lost disk, as that of a peer does.
+
+    The thread writes nothing, since it outlives a cancellation, and so the directory's lock.
+    """
+    while True:
+        first_lists = await run_in_thread(partial(files.fetch_first_lists, SOCKET_TIMEOUT_SECONDS))
+        try:
+            return files.load_phone(first_lists)
+        except DamagedStateError as error:
+            log_warning("database_damaged", reason=str(error))
+            files.state_path.replace(files.state_path.with_suffix(".damaged"))

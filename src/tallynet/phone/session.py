@@ -1,12 +1,19 @@
 """What the steps of one visit share: the state, the key, and requests to the gateways."""
 
+import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
 from tallynet.phone.failover import Failover
 from tallynet.phone.interface import Application
-from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS, HttpRequest, Platform, ServerError
+from tallynet.phone.platform import (
+    SOCKET_TIMEOUT_SECONDS,
+    HttpRequest,
+    IncompleteAnswerError,
+    Platform,
+    ServerError,
+)
 from tallynet.phone.state import PhoneState
 from tallynet.runtime.logs import log_info
 from tallynet.voter_protocol.access import Access, encode_authorization
@@ -41,6 +48,10 @@ def log_failure(url: str, error: Exception) -> ServerError:
     return error
 
 
+def _list_urls(server_list: ServerList) -> list[str]:
+    return [server.url for server in server_list.servers]
+
+
 class RoundsReplacedError(Exception):
     """A server list has replaced rounds, so the visit must begin again."""
 
@@ -68,7 +79,7 @@ class Session:
         return file.file_digest if file and self.has_task(file) else None
 
     def list_urls(self) -> list[str]:
-        return [server.url for server in self._get_address_list().servers]
+        return _list_urls(self._get_address_list())
 
     async def try_servers(self, use_server: Callable[[str], Awaitable[_Result]]) -> _Result | None:
         """Return the first result of `use_server`, which takes a URL, or None at the deadline."""
@@ -78,7 +89,9 @@ class Session:
             except RoundsReplacedError:
                 continue
             except SERVER_ERRORS as error:
-                self.failover.record_failure(url, log_failure(url, error), len(self.list_urls()))
+                self.failover.record_failure(url, log_failure(url, error), self.list_urls())
+            if not self.failover.get_retry_delay(url):  # otherwise that address works
+                await self._fetch_lists_from_fallback()
         return None
 
     async def send_request(
@@ -88,8 +101,13 @@ class Session:
         body: Body | None = None,
         query: dict[str, int | str] | None = None,
         socket_timeout_seconds: float = SOCKET_TIMEOUT_SECONDS,
+        address_list: ServerList | None = None,
     ) -> tuple[int, Body]:
-        """GET, or PUT `body`. Store the server lists of the answer, and return it."""
+        """GET, or PUT `body`. Store the server lists of the answer, and return it.
+
+        `address_list` supplies the TLS authority, if that is not the newest one.
+        """
+        address_list = address_list or self._get_address_list()
         content = None if body is None else encode_body(body)
         state, generation = self.state, self.state.generation
         newest_list, received_lists = state.server_list, list[Signed]()
@@ -102,18 +120,13 @@ class Session:
                 route,
                 {"list": newest_list.sequence, "issued": newest_list.issue_time, **(query or {})},
                 content,
-                self._get_address_list().tls_root,
+                address_list.tls_root,
                 timeout_seconds,
                 socket_timeout_seconds,
                 self.failover.connect_timeout_seconds,
                 self._authorize_read(newest_list) if body is None else "",
             )
-            try:
-                status, data = await self.platform.send_request(request)
-            except ServerError as error:
-                self.failover.record_retry_after(url, error)
-                raise
-            answer = decode_body(data, is_interrupted=body is None)
+            status, answer = await self._fetch_answer(request)
             if state.generation != generation:  # by a concurrent request
                 raise RoundsReplacedError
             named_list = newest_list
@@ -122,7 +135,7 @@ class Session:
             is_continued = len(answer.server_lists) >= MAX_LIST_COUNT or answer.repeat is not None
             if newest_list is named_list or not is_continued:
                 break
-        self._store_lists(received_lists)
+        self._store_lists(received_lists, url, address_list)
         if answer.repeat is not None:
             raise VerificationError("the answer asks for a repetition, and has no later list")
         return status, answer
@@ -132,6 +145,46 @@ class Session:
     ) -> tuple[Signed, _ServerStatement]:
         signed = require_section(answer.signed, "signed")
         return signed, verify_certificate(signed, self.state.server_list, *statement_types)
+
+    async def _fetch_answer(self, request: HttpRequest) -> tuple[int, Body]:
+        """Only the payload of a GET may be incomplete: it is the last section, and is resumable."""
+        try:
+            status, data = await self.platform.send_request(request)
+        except IncompleteAnswerError as error:
+            if request.body is None:
+                with contextlib.suppress(FormatError):
+                    if (answer := decode_body(error.content, is_interrupted=True)).payload:
+                        return error.status, answer
+            raise
+        except ServerError as error:
+            self.failover.record_retry_after(request.url, error)
+            raise
+        return status, decode_body(data, is_interrupted=request.body is None)
+
+    async def _fetch_lists_from_fallback(self) -> None:
+        """The newest addresses may be unusable, so ask one other address for later lists.
+
+        It gets nothing else, since the operator may have withdrawn its TLS authority.
+        """
+        state, failover, newest = self.state, self.failover, self._get_address_list()
+        have_all_failed = failover.failures.keys() >= set(self.list_urls())
+        if have_all_failed and not (state.is_registered or state.fallback_list):
+            # Its enrollment key may have known only an obsolete list.
+            fetched = await self.platform.fetch_server_list(failover.remaining_seconds)
+            if fetched and fetched.is_later_than(newest.sequence, newest.issue_time):
+                state.fallback_list = fetched
+        lists = (
+            item for item in (state.fallback_list, state.server_list) if item and item != newest
+        )
+        if endpoints := [(url, item) for item in lists for url in _list_urls(item)]:
+            url, address_list = endpoints[(state.voter + failover.failure_count) % len(endpoints)]
+            query: dict[str, int | str] = {"after": state.last_final_round, "decided": 1}
+            try:
+                await self.send_request(url, "state", None, query, address_list=address_list)
+            except RoundsReplacedError:
+                pass
+            except SERVER_ERRORS as error:
+                log_failure(url, error)
 
     def _authorize_read(self, server_list: ServerList) -> str:
         access = Access(server_list.network_id, server_list.sequence, self.state.voter, self.ticket)
@@ -143,15 +196,23 @@ class Session:
         is_later = self.shipped_list.is_later_than(held.sequence, held.issue_time)
         return self.shipped_list if is_later else held
 
-    def _store_lists(self, received_lists: list[Signed]) -> None:
-        """One write stores them all, since a list in between may have no URL that still works."""
-        server_list, first_round = follow_lists(self.state.server_list, received_lists)
-        if server_list is self.state.server_list:
-            return
+    def _store_lists(self, received_lists: list[Signed], url: str, used_list: ServerList) -> None:
+        """One write stores them all, since a list in between may have no URL that still works.
+
+        `url` has answered under the TLS authority of `used_list`.
+        """
+        state = self.state
+        stored_lists = state.server_list, state.fallback_list
+        server_list, first_round = follow_lists(state.server_list, received_lists)
         if first_round:
             self.application.discard_rounds(first_round)  # first, so that a crash repeats it
-            self.state.discard_rounds(first_round)
-        self.state.server_list = server_list
-        self.save_state()
+            state.discard_rounds(first_round)
+        state.server_list = server_list
+        if url in self.list_urls() and used_list.tls_root == self._get_address_list().tls_root:
+            state.fallback_list = None
+        elif url in _list_urls(used_list):
+            state.fallback_list = used_list
+        if (state.server_list, state.fallback_list) != stored_lists:
+            self.save_state()
         if first_round:
             raise RoundsReplacedError

@@ -30,6 +30,8 @@ from tallynet.voter_protocol.statements import (
 
 FORMAT_VERSION = 1
 MAX_VOTE_RECORD_COUNT = 1_000  # of about 30 bytes; a repeated vote of these needs no server
+MAX_UNCHECKED_COUNT = 32  # of about 1 KB
+MAX_OLD_DOWNLOAD_COUNT = 4
 MAX_HASH_COUNT = 1_000  # of about 13 bytes
 _HASH_PREFIX_BYTES = 8  # it detects another chain; signatures keep a forged one out
 _CHECKSUM_BYTES = 32
@@ -107,6 +109,8 @@ class PhoneState(Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
     server_list: ServerList
     fetched_list: ServerList | None = None  # it replaces a shipped one that the directory lacks
+    # It has addresses that worked, until one of the newest list has answered.
+    fallback_list: ServerList | None = None
     voter: int
     is_registered: bool = False
     last_final_round: int = 0
@@ -119,7 +123,9 @@ class PhoneState(Struct, kw_only=True):
     renewal_height: int = 0  # of the status that preceded the confirmation
     vote: StoredVote | None = None
     download: Download | None = None
-    unchecked: UncheckedReceipt | None = None  # until a `Participation` has arrived
+    old_downloads: dict[int, Download] = {}  # by round; the least recently advanced one is first
+    unchecked_receipts: list[UncheckedReceipt] = []  # each until a `Participation` has arrived
+    unchecked: UncheckedReceipt | None = None  # where release 0.3.0 has stored its only one
     contradiction: Signed | None = None  # a result that contradicts a held one
     violation: tuple[Signed, ...] = ()  # the proof of the last violated receipt
     vote_records: dict[int, VoteRecord] = {}  # by round
@@ -132,6 +138,10 @@ class PhoneState(Struct, kw_only=True):
     # state: as a peer, or in its label archive.
     imported_result: tuple[int, bytes] | None = None
     imported_vote: SavedSlices | None = None  # that it has saved as a peer, in its open round
+
+    def __post_init__(self) -> None:
+        if self.unchecked is not None:
+            self.unchecked_receipts, self.unchecked = [self.unchecked], None
 
     @property
     def open_task(self) -> Task | None:
@@ -164,6 +174,13 @@ class PhoneState(Struct, kw_only=True):
             del records[min(records)]
         return records.setdefault(round_number, VoteRecord())
 
+    def set_old_download(self, round_number: int, download: Download | None) -> None:
+        self.old_downloads.pop(round_number, None)
+        if download is not None:
+            self.old_downloads[round_number] = download
+        if len(self.old_downloads) > MAX_OLD_DOWNLOAD_COUNT:
+            del self.old_downloads[next(iter(self.old_downloads))]
+
     def record_participation(self, participation: Participation, attempt: int) -> None:
         record = self.get_vote_record(participation.round_number)
         record.is_counted, record.final_attempt = participation.is_counted, attempt
@@ -188,7 +205,8 @@ class PhoneState(Struct, kw_only=True):
     def add_result(self, result: HeldResult) -> None:
         round_number = result.statement.round_number
         if self.vote and self.vote.receipt and round_number == self.last_final_round + 1:
-            self.unchecked = UncheckedReceipt(self.vote.receipt, result.certificate)
+            self.unchecked_receipts.append(UncheckedReceipt(self.vote.receipt, result.certificate))
+            del self.unchecked_receipts[:-MAX_UNCHECKED_COUNT]
         self._discard_open_round()
         if isinstance(result.statement, FinalResult):
             self._archive_final_result()
@@ -208,8 +226,12 @@ class PhoneState(Struct, kw_only=True):
             self.imported_result = None
         if self.contradiction and decode_result(self.contradiction).round_number >= first_round:
             self.contradiction = None
-        if self.unchecked and decode_result(self.unchecked.result).round_number >= first_round:
-            self.unchecked = None
+        self.unchecked_receipts = [
+            item
+            for item in self.unchecked_receipts
+            if decode_result(item.result).round_number < first_round
+        ]
+        self.old_downloads = {n: item for n, item in self.old_downloads.items() if n < first_round}
         if self.last_final_round >= first_round - 1:
             self._discard_open_round()
         if self.last_final_round >= first_round:

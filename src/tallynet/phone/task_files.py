@@ -48,7 +48,7 @@ async def read_task_part(file_digest: bytes, offset: int, session: Session, url:
 
 
 class TaskDownloads:
-    """It keeps one file in `directory`, until the application has its task.
+    """It keeps a file in `directory`, until the application has its task.
 
     So a file that the application cannot use is downloaded only once.
     """
@@ -77,9 +77,8 @@ class TaskDownloads:
     async def fetch_announced_task(self, session: Session, url: str) -> None:
         """It also deletes a download that no result names any more."""
         if held := session.state.decided_result or session.state.final_result:
-            result = held.statement
-            self._delete_other_downloads(result.next_task, result.announced_task)
-            await self._deliver_file(session, url, result.announced_task)
+            self._delete_other_downloads(session)
+            await self._deliver_file(session, url, held.statement.announced_task)
 
     def delete_oversized_downloads(self) -> None:
         """Delete a download that has left no space for its copy, and so perhaps for the state."""
@@ -99,7 +98,7 @@ class TaskDownloads:
         if file is None or not file.file_size or self._has_task(file.task):
             return
         create_private_directory(self._directory)
-        self._delete_other_downloads(file)
+        self._delete_other_downloads(session, file)
         path = self._locate_download(file)
         available_size = shutil.disk_usage(self._directory).free
         available_size += path.stat().st_size if path.exists() else 0
@@ -128,7 +127,10 @@ class TaskDownloads:
     def _locate_download(self, file: TaskFile) -> Path:
         return self._directory / f"{_PREFIX}{file.file_digest.hex()}"
 
-    def _delete_other_downloads(self, *kept_files: TaskFile | None) -> None:
+    def _delete_other_downloads(self, session: Session, *kept_files: TaskFile | None) -> None:
+        """It also keeps those that the newest result names."""
+        if held := session.state.decided_result or session.state.final_result:
+            kept_files += held.statement.next_task, held.statement.announced_task
         kept_paths = {self._locate_download(file) for file in kept_files if file}
         for path in set(self._directory.glob(f"{_PREFIX}*")) - kept_paths:
             path.unlink()

@@ -10,8 +10,10 @@ import urllib.parse
 from http import HTTPStatus
 
 from tallynet.phone.platform import (
+    CONNECT_TIMEOUT_SECONDS,
     SOCKET_TIMEOUT_SECONDS,
     HttpRequest,
+    IncompleteAnswerError,
     ServerError,
 )
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
@@ -76,11 +78,14 @@ class HttpsTransport:
                     self._idle.append(connection)
                 else:
                     connection.close()
+        is_complete = exchange.is_complete  # first, since a cancelled thread may still append
         status, content = exchange.status, bytes(exchange.content)
         if status == 0:
             raise ServerError("no_answer", exchange.failure)
         if status not in (HTTPStatus.OK, HTTPStatus.ACCEPTED):
             raise parse_error(status, content, exchange.retry_after)
+        if not is_complete:
+            raise IncompleteAnswerError(status, content)
         return status, content
 
     def _take_connection(self, endpoint: tuple[str, bytes]) -> "_Connection":
@@ -97,31 +102,49 @@ class HttpsTransport:
             self._idle.pop().close()
 
 
-def select_source_address(source_host: str, destination_host: str) -> tuple[str, int] | None:
-    """Return the argument of `socket.create_connection`, as a peer would choose it."""
+def connect_socket(
+    source_host: str, host: str, port: int, timeout_seconds: float | None
+) -> socket.socket:
+    """Try each address of `host`, from the source address that a peer would choose for it."""
+    source_addresses = []
     with contextlib.suppress(OSError):
-        dialer = Dialer(resolve_host(source_host) if source_host else [], is_source_required=False)
-        if source := next(
-            filter(None, map(dialer.select_source, resolve_host(destination_host))), ""
-        ):
-            return source, 0
-    return None
+        source_addresses = resolve_host(source_host) if source_host else []
+    dialer, errors = Dialer(source_addresses, is_source_required=False), []
+    for address in resolve_host(host):
+        source = dialer.select_source(address)
+        try:
+            return socket.create_connection(
+                (address, port), timeout_seconds, (source, 0) if source else None
+            )
+        except OSError as error:
+            errors.append(error)
+    raise errors[0]  # that of the resolver's preferred address
+
+
+def verify_server_certificate(url: str, tls_root: bytes) -> None:
+    """Raise `ssl.SSLCertVerificationError` if a phone would, or another `OSError`."""
+    with contextlib.closing(_Connection(urllib.parse.urlsplit(url).netloc, tls_root, "")) as link:
+        link.timeout = CONNECT_TIMEOUT_SECONDS
+        link.connect()
 
 
 class _Connection(http.client.HTTPSConnection):
     def __init__(self, address: str, tls_root: bytes, source_host: str) -> None:
         self._tls_context = ssl.create_default_context(cadata=tls_root or None)
+        # The default depends on the Python version. With these, it accepts what Java accepts.
+        self._tls_context.verify_flags = (
+            ssl.VERIFY_X509_TRUSTED_FIRST | ssl.VERIFY_X509_PARTIAL_CHAIN
+        )
         self._source_host = source_host
         super().__init__(address, context=self._tls_context)
 
     def connect(self) -> None:
         """A server that is down costs less time than a handshake on a slow link may take."""
-        source = select_source_address(self._source_host, self.host)
-        address = (self.host, self.port)
-        with socket.create_connection(address, self.timeout, source) as tcp_socket:
+        with connect_socket(self._source_host, self.host, self.port, self.timeout) as tcp_socket:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             tcp_socket.settimeout(SOCKET_TIMEOUT_SECONDS)
-            self.sock = self._tls_context.wrap_socket(tcp_socket, server_hostname=self.host)
+            name = self.host.removesuffix(".")  # a certificate has no trailing dot
+            self.sock = self._tls_context.wrap_socket(tcp_socket, server_hostname=name)
 
 
 class _Exchange(threading.Thread):

@@ -79,7 +79,7 @@ class Visit:
                 if is_enrolling and not (state.vote or state.decided_result):
                     return Outcome.ENROLLING
             if state.decided_result is None:
-                await self._check_final_receipt(url)
+                await self._confirmer.check_receipts(url)
                 outcome = await self._submit_vote(url, status)
             elif not state.is_confirmed or state.may_have_lost_confirmation(status):
                 state.is_confirmed, state.renewal_height = False, status.renewal_height or 0
@@ -164,14 +164,6 @@ class Visit:
         )
         await self._confirmer.send_evidence(own.certificate)
         return Outcome.FORKED
-
-    async def _check_final_receipt(self, url: str) -> None:
-        """A failure must not keep the phone from voting, so the next visit repeats the check."""
-        try:
-            if self._state.unchecked is not None:
-                await self._confirmer.confirm_result(url, self._state.unchecked.result)
-        except SERVER_ERRORS as error:
-            log_failure(url, error)
 
     async def _submit_vote(self, url: str, status: Status) -> Outcome:
         if (vote := self._state.vote or self._store_new_vote(status)) is None:

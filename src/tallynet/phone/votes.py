@@ -89,9 +89,11 @@ class VoteUploader:
             if status == HTTPStatus.OK:
                 return answer
             # Each part must advance the offset, or one server could keep the phone uploading.
-            minimum = stop if start else min(stop, 1)
+            minimum, is_whole = stop if start else min(stop, 1), start == 0 and stop >= len(payload)
             start = require_section(answer.transfer, "transfer").offset
-            if not minimum <= start < len(payload):
+            if start < minimum and not is_whole:  # a load balancer has chosen another server
+                start, part_size = 0, len(payload)
+            elif not minimum <= start < len(payload):
                 raise VerificationError(f"offset is {start} after a part that ends at {stop}")
             stop = start + part_size
 

@@ -1,8 +1,9 @@
 """Who may connect: the cleartext preamble, the Noise IK handshake and the check of membership."""
 
+import heapq
 import struct
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Literal, Protocol, TypeVar
 
 import msgspec
@@ -23,6 +24,7 @@ _PREAMBLE = struct.Struct(">4sBB8sII")
 _NETWORK_OFFSET = 6
 PREAMBLE_BYTES = _PREAMBLE.size
 MISMATCH_LIFETIME_SECONDS = 90.0  # above the longest delay between two dials
+MAX_CONTACT_COUNT = 8
 _MAGIC = b"TALY"
 _INVALID_MESSAGE = "the handshake message is invalid or is meant for another key"
 
@@ -61,6 +63,9 @@ class Membership(Protocol):
         """The members without the phones that are stored on the disk."""
 
     @property
+    def servers(self) -> Iterable[int]: ...
+
+    @property
     def removed(self) -> frozenset[int]: ...
 
     def find_member(self, index: int) -> Member | None: ...
@@ -88,6 +93,8 @@ class Response(Struct, array_like=True, omit_defaults=True):
     refusal: str | Removal = ""
     key_orders: KeyOrders = ()  # with a removal: the rotations, which its peer may have missed
     cluster_version: int = FIRST_CLUSTER_VERSION
+    # For a phone: servers of the sender's registry, since a removed sender cannot submit its key.
+    contacts: tuple[Member, ...] = ()
 
 
 _Payload = TypeVar("_Payload", Request, Response)
@@ -225,13 +232,16 @@ class Authenticator:
         return ""
 
     def build_refusal(self, refusal: str | Removal) -> Response:
-        """A phone also gets the first and the newest server list that a key order has."""
+        """A phone also gets the first and the newest server list, and the newest servers."""
         is_phone = refusal == KEY_RECEIVED_REFUSAL
         orders = self._get_keyring().orders if is_phone or isinstance(refusal, Removal) else ()
         lists = [order for order in orders if order.action == "publish" and is_phone]
         ends = (*lists[:1], *lists[-1:])
         proof = tuple(o for o in orders if o.action == "rotate" or o in ends)
-        return Response(b"", refusal, proof, self.cluster_version)
+        membership = self.get_membership()
+        servers = heapq.nlargest(MAX_CONTACT_COUNT, membership.servers) if is_phone else []
+        contacts = tuple(membership.table[index] for index in servers)
+        return Response(b"", refusal, proof, self.cluster_version, contacts)
 
     def is_revoked(self, peer: int, public_key: bytes) -> bool:
         """Return whether the registry has changed so that it excludes a key that was accepted."""

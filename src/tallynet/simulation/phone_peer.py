@@ -143,6 +143,9 @@ class PhonePeer:
     async def register_signing_key(self) -> None:
         """Every simulated phone is registered with one."""
 
+    async def fetch_server_list(self, timeout_seconds: float) -> ServerList | None:
+        return None
+
     def write_state(self, state: PhoneState) -> None:
         write_phone_state(self._storage, state)
         self._report_write()

@@ -8,7 +8,10 @@ import java.util.List;
  * If the process is killed during or just after a call, the next visit repeats the call.
  */
 public interface Application {
-    /** Receives the labels of each final round, in the order of rounds. */
+    /**
+     * Receives the labels of each final round, in the order of rounds. Fsync what you keep of them
+     * before you return: they do not come again.
+     */
     void acceptLabels(Labels labels) throws IOException;
 
     /**
@@ -44,7 +47,10 @@ public interface Application {
     /** The next calls of {@link #getMinimumLabelVotes} and {@link #computeVote} are for it. */
     default void selectTask(Task task) throws IOException {}
 
-    /** The operator has recovered the network: labels from {@code firstRound} on are void. */
+    /**
+     * The operator has recovered the network: labels from {@code firstRound} on are void. Fsync
+     * their removal before you return.
+     */
     void discardRounds(int firstRound) throws IOException;
 
     /** The servers have certified whether the result of a round counts a vote of this phone. */

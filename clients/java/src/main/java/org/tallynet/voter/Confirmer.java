@@ -1,14 +1,21 @@
 package org.tallynet.voter;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.tallynet.voter.Gateways.RoundsReplaced;
+import org.tallynet.voter.PhoneState.UncheckedReceipt;
 import org.tallynet.voter.Records.Participation;
 import org.tallynet.voter.Records.Result;
 import org.tallynet.voter.ServerList.Server;
 
 /** PUT /v1/confirmation: confirms stored results, checks receipts, and sends evidence of a fork. */
 final class Confirmer {
+    // In one visit. The parts of a vote need most of the burst of 32 requests.
+    private static final int MAX_CHECK_COUNT = 4;
+
     private final PhoneState state;
     private final Gateways gateways;
     private final TaskFiles tasks;
@@ -50,26 +57,42 @@ final class Confirmer {
                         && Arrays.equals(participation.decisionHash, result.decisionHash),
                 "the participation has another round_number, voter or decision_hash");
         application.acceptParticipation(result.roundNumber, participation.isCounted);
-        if (Arrays.equals(resultCertificate, state.uncheckedResult)) {
-            checkReceipt(result, participation, certificate.encoded);
+        for (UncheckedReceipt unchecked : new ArrayList<>(state.uncheckedReceipts)) {
+            if (Arrays.equals(resultCertificate, unchecked.result)) {
+                checkReceipt(unchecked, participation, certificate.encoded);
+            }
         }
         state.isConfirmed |= result.roundNumber > state.lastFinalRound;
         state.isRegistered = true;
         state.save();
     }
 
-    private void checkReceipt(Result result, Participation participation, byte[] certificate)
+    /** A failure must not keep the phone from voting, so it leaves the check to the next visit. */
+    void checkReceipts(Server server) throws IOException, RoundsReplaced {
+        List<UncheckedReceipt> receipts = new ArrayList<>(state.uncheckedReceipts);
+        Collections.reverse(receipts);
+        try {
+            for (int index = 0; index < Math.min(receipts.size(), MAX_CHECK_COUNT); index++) {
+                confirmResult(server, receipts.get(index).result);
+            }
+        } catch (ServerFailure | FormatException failure) {
+            Visit.logFailure(server, failure);
+        }
+    }
+
+    private void checkReceipt(
+            UncheckedReceipt unchecked, Participation participation, byte[] certificate)
             throws IOException {
-        if (PhoneState.decodeReceipt(state.uncheckedReceipt).isViolatedBy(result, participation)) {
+        Result result = PhoneState.decodeResult(unchecked.result);
+        if (PhoneState.decodeReceipt(unchecked.receipt).isViolatedBy(result, participation)) {
             state.violation.clear();
-            state.violation.addAll(
-                    Arrays.asList(state.uncheckedReceipt, state.uncheckedResult, certificate));
+            state.violation.addAll(Arrays.asList(unchecked.receipt, unchecked.result, certificate));
             state.save();
             application.reportViolation(
                     "round " + result.roundNumber + " does not count the vote of its receipt",
                     state.copyViolation());
         }
-        state.uncheckedReceipt = state.uncheckedResult = null;
+        state.uncheckedReceipts.remove(unchecked);
     }
 
     /** Shows every server the phone's own result, at most once in a visit. */

@@ -41,6 +41,10 @@ final class Failover {
         return deadlineMillis - readClockMillis();
     }
 
+    int getFailureCount() {
+        return failureCount;
+    }
+
     int getConnectTimeoutMillis() {
         return failureCount < QUICK_CONNECT_COUNT
                 ? QUICK_CONNECT_TIMEOUT_MILLIS
@@ -96,7 +100,7 @@ final class Failover {
         }
     }
 
-    void recordFailure(Server server, ServerFailure failure, int serverCount)
+    void recordFailure(Server server, ServerFailure failure, List<Server> servers)
             throws RefusedException {
         failedUrls.add(server.url);
         failureCount++;
@@ -105,7 +109,10 @@ final class Failover {
         }
         if (failure.isPermanent()) {
             String otherUrl = refusingUrlsByCode.put(failure.code, server.url);
-            if (serverCount == 1 || otherUrl != null && !otherUrl.equals(server.url)) {
+            // Servers behind a load balancer share a URL.
+            boolean isShared = servers.stream().filter(s -> s.url.equals(server.url)).count() > 1;
+            if (servers.size() == 1
+                    || otherUrl != null && (isShared || !otherUrl.equals(server.url))) {
                 throw new RefusedException(failure);
             }
         }

@@ -1,8 +1,12 @@
 package org.tallynet.voter;
 
 import java.io.IOException;
+import java.util.AbstractMap.SimpleEntry;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.tallynet.voter.ServerList.Server;
 
 /** Sends the requests of one visit, and applies the server lists in their answers. */
@@ -56,6 +60,38 @@ final class Gateways {
     /** {@code query} is empty or begins with an ampersand. A null {@code body} sends a GET. */
     Answer sendRequest(Server server, String route, String query, byte[] body)
             throws IOException, ServerFailure, RoundsReplaced {
+        return sendRequest(getAddressList(), server, route, query, body);
+    }
+
+    /**
+     * The newest addresses may be unusable, so this asks one other address for later lists. It gets
+     * nothing else, since the operator may have withdrawn its TLS authority.
+     */
+    void fetchListsFromFallback(int voter) throws IOException {
+        List<Map.Entry<ServerList, Server>> endpoints = new ArrayList<>();
+        for (ServerList list : new ServerList[] {state.fallbackList, state.serverList}) {
+            if (list != null && list != getAddressList()) {
+                list.servers.forEach(server -> endpoints.add(new SimpleEntry<>(list, server)));
+            }
+        }
+        if (endpoints.isEmpty()) {
+            return;
+        }
+        Map.Entry<ServerList, Server> endpoint =
+                endpoints.get((voter + failover.getFailureCount()) % endpoints.size());
+        String query = "&decided=1&after=" + state.lastFinalRound;
+        try {
+            sendRequest(endpoint.getKey(), endpoint.getValue(), "state", query, null);
+        } catch (RoundsReplaced restart) {
+            // The visit begins again anyway.
+        } catch (ServerFailure | FormatException failure) {
+            Visit.logFailure(endpoint.getValue(), failure);
+        }
+    }
+
+    private Answer sendRequest(
+            ServerList addressList, Server server, String route, String query, byte[] body)
+            throws IOException, ServerFailure, RoundsReplaced {
         ServerList newestList = state.serverList;
         int firstReplacedRound = Integer.MAX_VALUE;
         while (true) {
@@ -71,7 +107,7 @@ final class Gateways {
                 response =
                         transport.sendRequest(
                                 url,
-                                getAddressList().tlsRoot,
+                                addressList.tlsRoot,
                                 body,
                                 body == null ? authorizeRead(namedList) : null,
                                 failover.getConnectTimeoutMillis(),
@@ -81,6 +117,12 @@ final class Gateways {
                 throw failure;
             }
             Body answer = new Body(response.content, body == null);
+            // Only the payload of a GET may be incomplete: it is the last section, and resumable.
+            if (!response.isComplete && (body != null || !answer.hasSection(Body.PAYLOAD))) {
+                throw new ServerFailure(
+                        "interrupted",
+                        "the answer has ended after " + response.content.length + " bytes");
+            }
             for (byte[] encoded : answer.serverLists) {
                 ServerList next = newestList.followList(new Signed(encoded));
                 if (next != newestList) {
@@ -92,7 +134,7 @@ final class Gateways {
             boolean isRepeated = answer.hasSection(Body.REPEAT);
             if (newestList == namedList
                     || answer.serverLists.size() < MAX_LISTS_PER_ANSWER && !isRepeated) {
-                storeServerList(newestList, firstReplacedRound);
+                storeServerList(newestList, firstReplacedRound, server.url, addressList);
                 FormatException.require(
                         !isRepeated, "the answer asks for a repetition, and has no later list");
                 return new Answer(response.status, answer);
@@ -100,24 +142,30 @@ final class Gateways {
         }
     }
 
+    static String formatAuthorization(byte[] signedAccess) {
+        return "Tallynet " + Base64.getEncoder().encodeToString(signedAccess);
+    }
+
     /** A key in secure hardware is slow, so the reads of a visit share one signature. */
     private String authorizeRead(ServerList serverList) throws IOException, FormatException {
         if (authorizedSequence != serverList.sequence) {
             int voter = new Records.Ticket(state.ticket).voter;
             byte[] statement = Records.encodeAccess(serverList, voter, state.ticket);
-            byte[] signed = Signed.signStatement(statement, voter, key);
-            authorization = "Tallynet " + Base64.getEncoder().encodeToString(signed);
+            authorization = formatAuthorization(Signed.signStatement(statement, voter, key));
             authorizedSequence = serverList.sequence;
         }
         return authorization;
     }
 
-    /** Only the last list is stored, since one in between may have no URL that still works. */
-    private void storeServerList(ServerList serverList, int firstReplacedRound)
+    /**
+     * Only the last list is stored, since one in between may have no URL that still works. {@code
+     * url} has answered under the TLS authority of {@code usedList}.
+     */
+    private void storeServerList(
+            ServerList serverList, int firstReplacedRound, String url, ServerList usedList)
             throws IOException, RoundsReplaced {
-        if (serverList == state.serverList) {
-            return;
-        }
+        ServerList storedList = state.serverList;
+        ServerList storedFallback = state.fallbackList;
         boolean replacesRounds = firstReplacedRound < Integer.MAX_VALUE;
         if (replacesRounds) {
             // Before the list is stored, so that a crash repeats the call.
@@ -125,7 +173,15 @@ final class Gateways {
             state.discardRounds(firstReplacedRound);
         }
         state.serverList = serverList;
-        state.save();
+        ServerList addressList = getAddressList();
+        if (addressList.hasUrl(url) && Arrays.equals(usedList.tlsRoot, addressList.tlsRoot)) {
+            state.fallbackList = null;
+        } else if (usedList.hasUrl(url)) {
+            state.fallbackList = usedList;
+        }
+        if (serverList != storedList || state.fallbackList != storedFallback) {
+            state.save();
+        }
         if (replacesRounds) {
             throw new RoundsReplaced();
         }

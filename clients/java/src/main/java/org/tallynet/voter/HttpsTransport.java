@@ -10,9 +10,13 @@ import java.net.URL;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -22,14 +26,17 @@ final class HttpsTransport {
     private static final int READ_TIMEOUT_MILLIS = 15_000;
     // A server accepts a body for 30 s. The limit also stops one that sends a byte at a time.
     private static final int REQUEST_TIMEOUT_MILLIS = 45_000;
+    private static final int DNS_NAME_TYPE = 2; // of a subjectAltName
 
-    /** An answer with status 200 or 202. Its content ends early if the connection did. */
+    /** An answer with status 200 or 202. Its content ends early unless it is complete. */
     static final class Response {
         final int status;
         final byte[] content;
+        final boolean isComplete;
 
-        Response(int status, byte[] content) {
+        Response(int status, byte[] content, boolean isComplete) {
             this.status = status;
+            this.isComplete = isComplete;
             this.content = content;
         }
     }
@@ -70,6 +77,7 @@ final class HttpsTransport {
                 startDaemon(exchange.connection::disconnect); // It can block as well.
             }
         }
+        boolean isComplete = exchange.isComplete; // first, since a cancelled thread may still append
         int status = exchange.status;
         if (status == 0) {
             throw new ServerFailure("no_answer", exchange.failure);
@@ -78,7 +86,7 @@ final class HttpsTransport {
             throw ServerFailure.parseError(
                     status, exchange.content.toByteArray(), exchange.retryAfter);
         }
-        return new Response(status, exchange.content.toByteArray());
+        return new Response(status, exchange.content.toByteArray(), isComplete);
     }
 
     private static Thread startDaemon(Runnable task) {
@@ -90,24 +98,43 @@ final class HttpsTransport {
 
     private SSLSocketFactory getSocketFactory(byte[] tlsRoot)
             throws IOException, GeneralSecurityException {
-        if (tlsRoot.length == 0) {
-            return HttpsURLConnection.getDefaultSSLSocketFactory();
-        }
         if (!Arrays.equals(tlsRoot, factoryRoot)) {
-            KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
-            roots.load(null, null);
-            CertificateFactory parser = CertificateFactory.getInstance("X.509");
-            roots.setCertificateEntry(
-                    "root", parser.generateCertificate(new ByteArrayInputStream(tlsRoot)));
-            TrustManagerFactory trust =
-                    TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(roots);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            socketFactory = context.getSocketFactory();
+            socketFactory = new AddressSelector(createSocketFactory(tlsRoot));
             factoryRoot = tlsRoot;
         }
         return socketFactory;
+    }
+
+    private static SSLSocketFactory createSocketFactory(byte[] tlsRoot)
+            throws IOException, GeneralSecurityException {
+        if (tlsRoot.length == 0) {
+            return HttpsURLConnection.getDefaultSSLSocketFactory();
+        }
+        KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
+        roots.load(null, null);
+        CertificateFactory parser = CertificateFactory.getInstance("X.509");
+        roots.setCertificateEntry(
+                "root", parser.generateCertificate(new ByteArrayInputStream(tlsRoot)));
+        TrustManagerFactory trust =
+                TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(roots);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        return context.getSocketFactory();
+    }
+
+    /** The JDK's own check refuses every name with an underscore. The chain is verified by then. */
+    private static boolean hasExactName(String host, SSLSession session) {
+        try {
+            X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+            return names != null
+                    && names.stream()
+                            .filter(name -> name.get(0).equals(DNS_NAME_TYPE))
+                            .anyMatch(name -> host.equalsIgnoreCase((String) name.get(1)));
+        } catch (IOException | GeneralSecurityException error) {
+            return false;
+        }
     }
 
     private static final class Exchange implements Runnable {
@@ -115,6 +142,7 @@ final class HttpsTransport {
         final ByteArrayOutputStream content = new ByteArrayOutputStream();
         private final byte[] body;
         volatile boolean isCancelled;
+        volatile boolean isComplete;
         volatile int status;
         volatile String retryAfter;
         volatile String failure = "the request timed out";
@@ -123,6 +151,9 @@ final class HttpsTransport {
             this.body = body;
             connection = (HttpsURLConnection) new URL(url).openConnection();
             connection.setSSLSocketFactory(socketFactory);
+            if (connection.getURL().getHost().contains("_")) {
+                connection.setHostnameVerifier(HttpsTransport::hasExactName);
+            }
             connection.setInstanceFollowRedirects(false);
             connection.setUseCaches(false);
             connection.setReadTimeout(READ_TIMEOUT_MILLIS);
@@ -136,6 +167,9 @@ final class HttpsTransport {
                     connection.setRequestMethod("PUT");
                     connection.setRequestProperty("Content-Type", "application/octet-stream");
                     connection.setDoOutput(true);
+                }
+                AddressSelector.connectToAnyAddress(connection);
+                if (body != null) {
                     try (OutputStream output = connection.getOutputStream()) {
                         output.write(body);
                     }
@@ -144,6 +178,7 @@ final class HttpsTransport {
                 retryAfter = connection.getHeaderField("Retry-After");
                 status = code;
                 readContent(code < 400 ? connection.getInputStream() : connection.getErrorStream());
+                isComplete = !isCancelled && content.size() >= connection.getContentLengthLong();
             } catch (IOException | RuntimeException error) {
                 // On Android, an uncaught exception of any thread ends the process.
                 failure = error.toString();

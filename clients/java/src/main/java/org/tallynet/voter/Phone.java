@@ -47,10 +47,13 @@ public final class Phone {
         backlog = roundCount;
     }
 
-    /** Returns false until {@link #storeTicket} is called for the present key. */
+    /**
+     * Returns false until {@link #storeTicket} is called for the present key, and again after the
+     * servers have refused that ticket with {@code invalid_ticket}.
+     */
     public boolean hasTicket() throws IOException {
         try (PhoneState state = openState()) {
-            return hasTicket(state);
+            return hasTicket(state) && !state.isTicketRefused;
         }
     }
 
@@ -68,6 +71,7 @@ public final class Phone {
                 state.discardVoter();
             }
             state.ticket = ticket.clone();
+            state.isTicketRefused = false;
             state.save();
         }
     }
@@ -85,7 +89,15 @@ public final class Phone {
             if (!hasTicket(state)) {
                 throw new IllegalStateException("the phone's key has no ticket; call storeTicket");
             }
-            return new Visit(this, state, application, failover).runSteps();
+            try {
+                return new Visit(this, state, application, failover).runSteps();
+            } catch (RefusedException refusal) {
+                if (refusal.code.equals("invalid_ticket")) {
+                    state.isTicketRefused = true; // it stays usable, since errors are unsigned
+                    state.save();
+                }
+                throw refusal;
+            }
         }
     }
 

@@ -17,11 +17,31 @@ final class PhoneState implements Closeable {
     private static final int MAX_HASH_COUNT = 1_000;
     // It detects another chain; signatures keep a forged one out.
     private static final int HASH_PREFIX_SIZE = 8;
+    private static final int MAX_UNCHECKED_COUNT = 32;
+    private static final String LIST_COPY_NAME = "newest_server_list";
 
+    /** The certificates of a receipt and of its round's result. */
+    static final class UncheckedReceipt {
+        final byte[] receipt;
+        final byte[] result;
+
+        UncheckedReceipt(byte[] receipt, byte[] result) {
+            this.receipt = receipt;
+            this.result = result;
+        }
+    }
+
+    private final File directory;
     private final DurableFile file;
+    /** It has a file of its own, which supplies fallback addresses once the state is lost. */
+    private ServerList copiedList;
 
     ServerList serverList;
+    /** It has addresses that worked, until one of the newest list has answered. */
+    ServerList fallbackList;
     byte[] ticket;
+    /** Whether the servers have answered the ticket with invalid_ticket. */
+    boolean isTicketRefused;
     boolean isRegistered;
 
     int lastFinalRound;
@@ -38,9 +58,8 @@ final class PhoneState implements Closeable {
     Task voteTask;
     byte[] receipt;
 
-    /** Certificates of a receipt and its round's result, until a Participation has arrived. */
-    byte[] uncheckedReceipt;
-    byte[] uncheckedResult;
+    /** Oldest first; each until a Participation has arrived. */
+    final List<UncheckedReceipt> uncheckedReceipts = new ArrayList<>();
 
     /** The payload_digest and the first bytes of an interrupted download. */
     byte[] downloadDigest;
@@ -57,14 +76,16 @@ final class PhoneState implements Closeable {
      */
     private final TreeMap<Integer, byte[]> hashPrefixes = new TreeMap<>();
 
-    private PhoneState(DurableFile file) {
+    private PhoneState(File directory, DurableFile file) {
+        this.directory = directory;
         this.file = file;
     }
 
     static PhoneState open(File directory, byte[] shippedListStatement) throws IOException {
-        PhoneState state = new PhoneState(DurableFile.open(directory, "state"));
+        PhoneState state = new PhoneState(directory, DurableFile.open(directory, "state"));
         try {
             state.serverList = new ServerList(shippedListStatement);
+            state.copiedList = state.serverList; // the shipped one needs no copy
             byte[] networkId = state.serverList.networkId;
             byte[] content = state.file.readContent();
             if (content != null) {
@@ -73,11 +94,39 @@ final class PhoneState implements Closeable {
             if (!Arrays.equals(networkId, state.serverList.networkId)) {
                 throw new IOException(directory + " belongs to another network than serverList");
             }
+            state.readListCopy();
             return state;
         } catch (IOException | RuntimeException error) {
             state.close();
             throw error;
         }
+    }
+
+    private void readListCopy() {
+        try (DurableFile copy = DurableFile.open(directory, LIST_COPY_NAME)) {
+            byte[] statement = copy.readContent();
+            copiedList = statement == null ? copiedList : new ServerList(statement);
+        } catch (IOException error) {
+            copiedList = null; // the next save replaces it
+        }
+        if (fallbackList == null && isListCopyLater()) {
+            fallbackList = copiedList;
+        }
+    }
+
+    private boolean isListCopyLater() {
+        return copiedList != null && copiedList.isLaterThan(serverList);
+    }
+
+    private void writeListCopy() throws IOException {
+        if (copiedList != null && Arrays.equals(copiedList.statement, serverList.statement)
+                || fallbackList != null && isListCopyLater()) {
+            return;
+        }
+        try (DurableFile copy = DurableFile.open(directory, LIST_COPY_NAME)) {
+            copy.replaceContent(serverList.statement);
+        }
+        copiedList = serverList;
     }
 
     /** Returns the start of the decision_hash of a final result that was held, or null. */
@@ -106,8 +155,10 @@ final class PhoneState implements Closeable {
     void addResult(HeldResult result) {
         int roundNumber = result.statement.roundNumber;
         if (receipt != null && roundNumber == lastFinalRound + 1) {
-            uncheckedReceipt = receipt;
-            uncheckedResult = result.certificate;
+            uncheckedReceipts.add(new UncheckedReceipt(receipt, result.certificate));
+            if (uncheckedReceipts.size() > MAX_UNCHECKED_COUNT) {
+                uncheckedReceipts.remove(0);
+            }
         }
         discardOpenRound();
         if (result.statement.isFinal()) {
@@ -138,8 +189,10 @@ final class PhoneState implements Closeable {
         if (contradiction != null && decodeResult(contradiction).roundNumber >= firstRound) {
             contradiction = null;
         }
-        if (uncheckedResult != null && decodeResult(uncheckedResult).roundNumber >= firstRound) {
-            uncheckedReceipt = uncheckedResult = null;
+        for (UncheckedReceipt unchecked : new ArrayList<>(uncheckedReceipts)) {
+            if (decodeResult(unchecked.result).roundNumber >= firstRound) {
+                uncheckedReceipts.remove(unchecked);
+            }
         }
         if (lastFinalRound >= firstRound - 1) {
             discardOpenRound();
@@ -160,8 +213,9 @@ final class PhoneState implements Closeable {
     /** Forgets what belongs to the phone's index, which a new key changes. */
     void discardVoter() {
         isRegistered = isConfirmed = false;
-        votePayload = receipt = uncheckedReceipt = uncheckedResult = null;
+        votePayload = receipt = null;
         voteTask = null;
+        uncheckedReceipts.clear();
     }
 
     private void discardOpenRound() {
@@ -192,7 +246,7 @@ final class PhoneState implements Closeable {
         }
         writeOptional(writer, serverList.statement, ticket, votePayload);
         writeOptional(writer, voteTask == null ? null : voteTask.encode());
-        writeOptional(writer, receipt, uncheckedReceipt, uncheckedResult);
+        writeOptional(writer, receipt, null, null); // release 0.3.0 had its unchecked receipt here
         writeOptional(writer, downloadDigest, downloadPrefix, contradiction);
         writer.writeByte(violation.size());
         writeOptional(writer, violation.toArray(new byte[0][]));
@@ -200,7 +254,15 @@ final class PhoneState implements Closeable {
         for (Map.Entry<Integer, byte[]> entry : hashPrefixes.entrySet()) {
             writer.writeInteger(entry.getKey()).writeBytes(entry.getValue());
         }
+        writer.writeByte(isTicketRefused ? 1 : 0);
+        byte[] fallbackStatement = fallbackList == null ? null : fallbackList.statement;
+        writeOptional(writer, fallbackStatement);
+        writer.writeByte(uncheckedReceipts.size());
+        for (UncheckedReceipt unchecked : uncheckedReceipts) {
+            writeOptional(writer, unchecked.receipt, unchecked.result);
+        }
         file.replaceContent(writer.toBytes());
+        writeListCopy();
     }
 
     private void decodeFields(RecordReader reader) throws FormatException {
@@ -217,8 +279,7 @@ final class PhoneState implements Closeable {
         byte[] task = readOptional(reader);
         voteTask = task == null ? null : Task.decode(task);
         receipt = readOptional(reader);
-        uncheckedReceipt = readOptional(reader);
-        uncheckedResult = readOptional(reader);
+        readUncheckedReceipt(reader);
         downloadDigest = readOptional(reader);
         downloadPrefix = readOptional(reader);
         contradiction = readOptional(reader);
@@ -228,6 +289,22 @@ final class PhoneState implements Closeable {
         int hashCount = reader.countRemaining() > 0 ? reader.readIndex("the number of hashes") : 0;
         for (; hashCount > 0; hashCount--) {
             hashPrefixes.put(reader.readIndex("a round"), reader.readBytes(HASH_PREFIX_SIZE));
+        }
+        if (reader.countRemaining() > 0) {
+            isTicketRefused = reader.readFlag();
+            byte[] fallbackStatement = readOptional(reader);
+            fallbackList = fallbackStatement == null ? null : new ServerList(fallbackStatement);
+            for (int count = reader.readByte(); count > 0; count--) {
+                readUncheckedReceipt(reader);
+            }
+        }
+    }
+
+    private void readUncheckedReceipt(RecordReader reader) throws FormatException {
+        UncheckedReceipt unchecked =
+                new UncheckedReceipt(readOptional(reader), readOptional(reader));
+        if (unchecked.receipt != null) {
+            uncheckedReceipts.add(unchecked);
         }
     }
 

@@ -87,6 +87,10 @@ final class ServerList {
         servers.add(server);
     }
 
+    boolean hasUrl(String url) {
+        return servers.stream().anyMatch(server -> server.url.equals(url));
+    }
+
     boolean isLaterThan(ServerList other) {
         boolean comparesTimes = issueTime > 0 && other.issueTime > 0 || sequence == other.sequence;
         return comparesTimes ? issueTime > other.issueTime : sequence > other.sequence;

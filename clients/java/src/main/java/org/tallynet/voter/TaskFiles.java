@@ -96,9 +96,7 @@ final class TaskFiles {
 
     /** Deletes a download that no result names any more. */
     void deleteUnusedDownloads() throws IOException {
-        HeldResult held = findNewestResult();
-        if (held == null) return;
-        deleteOtherDownloads(held.statement.nextTask, held.statement.announcedTask);
+        if (findNewestResult() != null) deleteOtherDownloads(null);
     }
 
     /** Deletes a download that has left no space for its copy, and so perhaps for the state. */
@@ -131,6 +129,13 @@ final class TaskFiles {
             LOGGER.warning("the task " + file.task.taskDigest + " needs " + 2L * file.fileSize
                     + " free bytes; " + phone.directory + " has "
                     + phone.directory.getUsableSpace());
+            return;
+        }
+        if (Runtime.getRuntime().maxMemory() < 2L * file.fileSize) { // the application decodes it
+            Files.deleteIfExists(target.toPath());
+            LOGGER.warning("the task " + file.task.taskDigest + " needs a heap of "
+                    + 2L * file.fileSize + " bytes; the limit is "
+                    + Runtime.getRuntime().maxMemory());
             return;
         }
         boolean isKept = false;
@@ -169,7 +174,12 @@ final class TaskFiles {
     }
 
     /** Each of {@code keptFiles} may be null. */
-    private void deleteOtherDownloads(TaskFile... keptFiles) throws IOException {
+    /** It also keeps those that the newest result names. {@code keptFile} may be null. */
+    private void deleteOtherDownloads(TaskFile keptFile) throws IOException {
+        HeldResult held = findNewestResult();
+        TaskFile[] keptFiles = {
+            keptFile, held == null ? null : held.statement.nextTask, findAnnouncedTask()
+        };
         List<File> downloads = listDownloads();
         for (TaskFile file : keptFiles) {
             if (file != null) downloads.remove(locateDownload(file));

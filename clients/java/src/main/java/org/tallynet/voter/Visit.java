@@ -61,7 +61,10 @@ final class Visit {
                 failure = error;
             }
             logFailure(server, failure);
-            failover.recordFailure(server, failure, gateways.listServers().size());
+            failover.recordFailure(server, failure, gateways.listServers());
+            if (failover.getRetryDelayMillis(server) == 0) { // otherwise that address works
+                gateways.fetchListsFromFallback(voter);
+            }
         }
         return state.contradiction == null ? Outcome.TIMED_OUT : Outcome.FORKED;
     }
@@ -83,7 +86,7 @@ final class Visit {
             Outcome outcome = Outcome.CONFIRMED;
             if (state.decidedResult == null) {
                 if (isEnrolling && state.votePayload == null) return Outcome.ENROLLING;
-                checkFinalReceipt(server);
+                confirmer.checkReceipts(server);
                 outcome = submitVote(server, status);
             } else if (!state.isConfirmed || status.renewalHeight > 0) {
                 confirmer.confirmResult(server, state.decidedResult.certificate);
@@ -163,17 +166,6 @@ final class Visit {
                 Arrays.asList(own.clone(), state.contradiction.clone()));
         confirmer.sendEvidence(own);
         return Outcome.FORKED;
-    }
-
-    /** A failure must not keep the phone from voting, so it leaves the check to the next visit. */
-    private void checkFinalReceipt(Server server) throws IOException, RoundsReplaced {
-        try {
-            if (state.uncheckedResult != null) {
-                confirmer.confirmResult(server, state.uncheckedResult);
-            }
-        } catch (ServerFailure | FormatException failure) {
-            logFailure(server, failure);
-        }
     }
 
     private Outcome submitVote(Server server, Status status)

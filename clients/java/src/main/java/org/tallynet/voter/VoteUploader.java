@@ -95,7 +95,12 @@ final class VoteUploader {
             // Each part must advance the offset, or one server could keep the phone uploading.
             int nextOffset = new Transfer(answer.body.getSection(Body.TRANSFER)).offset;
             int minimum = isOffsetQuery ? 0 : offset == 0 ? 1 : end;
-            offset = RecordReader.checkRange("offset", nextOffset, minimum, payload.length - 1);
+            if (nextOffset < minimum && end - offset < payload.length) {
+                offset = 0; // a load balancer has chosen another server
+                partSize = payload.length;
+            } else {
+                offset = RecordReader.checkRange("offset", nextOffset, minimum, payload.length - 1);
+            }
         }
     }
 

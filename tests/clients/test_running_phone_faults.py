@@ -1,0 +1,141 @@
+"""A running phone on real servers, with faults of its link and of its disk."""
+
+import contextlib
+import errno
+import threading
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tallynet.client import ApiError, VotePendingError
+from tallynet.embedding import EmbeddedPeer
+from tallynet.phone import api, running_phone
+from tallynet.phone.directory import PhoneDirectory
+from tallynet.phone.platform import ServerError
+from tallynet.phone.registration import KeyRegistration
+from tallynet.phone.transport import HttpsTransport
+from tallynet.voter_protocol.bodies import decode_body, encode_body
+from tests.cluster.support import HANG_TIMEOUT_SECONDS, PROBE_COUNT, wait_until
+from tests.gateway.processes import create_network
+
+VOTE = np.ones(PROBE_COUNT, int)
+
+
+@pytest.fixture
+def servers(tmp_path, free_ports):
+    with create_network(tmp_path / "network", 1, 1, phone_api_port=free_ports[0]) as network:
+        network.start_servers([0])
+        yield network
+
+
+@pytest.fixture
+def client(servers):
+    """Yield the client of a phone that holds round 1."""
+    with EmbeddedPeer(servers.get_path(1)) as phone:
+        for voter in (servers.clients[0], phone.client):
+            voter.submit_vote(1, VOTE, HANG_TIMEOUT_SECONDS)
+        phone.client.get_labels(1, HANG_TIMEOUT_SECONDS)
+        yield phone.client
+
+
+def test_read_without_its_payload_is_repeated(servers, client, monkeypatch):
+    """clients-9."""
+    send_request, altered_answers = HttpsTransport.send_request, []
+
+    def omit_first_payload(transport, request):
+        status, content = send_request(transport, request)
+        if b"/v1/settings" in (request.body or b"") and not altered_answers:
+            altered_answers.append(
+                content := encode_body(replace(decode_body(content), payload=None))
+            )
+        return status, content
+
+    monkeypatch.setattr(HttpsTransport, "send_request", omit_first_payload)
+
+    assert client.get_settings(1) == servers.clients[0].get_settings(1)
+    assert altered_answers
+
+
+def test_labels_that_have_returned_are_served(servers, client, monkeypatch):
+    """clients-10. The loss is found by a fetch that outlives its request."""
+    refusals = []
+
+    async def refuse_fetch(session, *_):
+        await session.platform.sleep(0.5)
+        refusals.append(error := ServerError("labels_lost", "no server has them"))
+        raise error
+
+    (servers.get_path(1) / "state/labels/1.npz").unlink()
+    with monkeypatch.context() as patch:
+        patch.setattr(running_phone, "fetch_old_labels", refuse_fetch)
+        with pytest.raises(ApiError, match="no server has the labels"):
+            client.get_labels(1, HANG_TIMEOUT_SECONDS)
+        patch.setattr(api, "MINIMUM_FETCH_SECONDS", 0)
+        refusal_count = len(refusals)
+
+        def is_refused_again():
+            with contextlib.suppress(ApiError):
+                client.get_labels(1, timeout=0)
+            time.sleep(1)
+            return len(refusals) > refusal_count
+
+        wait_until(is_refused_again)
+
+    assert client.get_labels(1, HANG_TIMEOUT_SECONDS).tolist() == VOTE.tolist()
+
+
+def test_retry_after_of_old_labels_delays_no_vote(servers, client, monkeypatch):
+    send_request, refused = HttpsTransport.send_request, threading.Event()
+
+    def refuse_old_labels(transport, request):
+        if request.route == "state" and request.query["after"] == 0:
+            refused.set()
+            raise ServerError("overloaded", "too many reads of old rounds", 3_000)
+        return send_request(transport, request)
+
+    (servers.get_path(1) / "state/labels/1.npz").unlink()
+    monkeypatch.setattr(api, "MINIMUM_FETCH_SECONDS", 0)
+    monkeypatch.setattr(HttpsTransport, "send_request", refuse_old_labels)
+    with pytest.raises(ApiError, match="being fetched"):
+        client.get_labels(1, timeout=1)
+    assert refused.wait(HANG_TIMEOUT_SECONDS)
+
+    assert client.submit_vote(2, VOTE, HANG_TIMEOUT_SECONDS).round == 2
+
+
+def test_phone_that_cannot_write_serves_its_labels_and_keeps_a_vote(client, monkeypatch):
+    """clients-13."""
+
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(PhoneDirectory, "write_state", fail_write)
+        for _ in range(2):
+            with pytest.raises(VotePendingError):
+                client.submit_vote(2, VOTE, timeout=0)
+            wait_until(lambda: client.get_status().cause == "storage_failing")
+        assert client.get_labels(1, timeout=0).tolist() == VOTE.tolist()
+
+    wait_until(lambda: client.get_status().vote == "admitted")
+
+
+def test_handshake_that_outlives_the_phone_writes_nothing(servers, monkeypatch):
+    """clients-16."""
+    send_key, threads, is_stopped = KeyRegistration.send_key, [], threading.Event()
+
+    def delay_handshake(registration, timeout_seconds):
+        threads.append(threading.current_thread())
+        is_stopped.wait()
+        return send_key(registration, timeout_seconds)
+
+    (servers.get_path(1) / "ticket.bin").unlink()
+    monkeypatch.setattr(KeyRegistration, "send_key", delay_handshake)
+    with EmbeddedPeer(servers.get_path(1)):
+        wait_until(lambda: threads)
+    is_stopped.set()
+    threads[0].join(HANG_TIMEOUT_SECONDS)
+
+    assert not (servers.get_path(1) / "state/phone.bin").exists()
