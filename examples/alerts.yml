@@ -86,6 +86,13 @@ groups:
           summary: "{{ $labels.instance }} signs no certificate for phones."
           remedy: Its log has the cause as `gateway_not_signing`.
 
+      - alert: TallynetGatewayCertificateExpiring
+        expr: tallynet_gateway_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "Phones cannot connect to {{ $labels.instance }} once its TLS certificate or root expires, within 14 days."
+          remedy: Replace gateway.crt and restart the peer, or publish a list with a new --tls-root.
+
       - alert: TallynetDiskLow
         expr: tallynet_disk_free_bytes < 0.1 * tallynet_disk_size_bytes
         for: 5m

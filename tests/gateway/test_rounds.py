@@ -553,6 +553,27 @@ def test_phone_can_skip_the_last_final_round_if_its_labels_and_its_tally_are_los
     assert fleet.send_request(phone, 0, phone.build_state_request(0)).code == "labels_lost"
 
 
+def test_backlog_passes_an_earlier_round_whose_labels_are_lost():
+    fleet = Fleet(server_count=4)
+    fleet.run_round(1)
+    fleet.advance_time(120)
+    fleet.simulation.stop_peers(fleet.servers)
+    for server in fleet.servers:
+        storage = fleet.simulation.nodes[server].storage
+        storage.apply_batch(WriteBatch({}, truncations={Table.LABELS: 2, Table.BLOB: 2}))
+    fleet.simulation.start_peers(fleet.servers)
+    fleet.advance_time(300)
+    holder, phones = fleet.phones[0], [fleet.create_phone(phone.index) for phone in fleet.phones]
+
+    first_part = fleet.build_vote(holder, 2, stop=1)
+    assert fleet.send_request(holder, 0, first_part).code == "unknown_base"
+
+    fleet.run_round(2, phones)
+    phone = fleet.create_phone(holder.index)
+    (reply,) = fleet.send_with_failover([phone], lambda p: p.build_state_request(0, backlog=10))
+    assert (reply.code, reply.statement.round_number) == ("200", 2)
+
+
 def test_confirmations_of_removed_phones_do_not_count():
     fleet = Fleet(server_count=4, phone_count=36)
     fleet.submit_votes(fleet.phones, 1)

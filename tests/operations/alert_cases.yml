@@ -139,3 +139,14 @@ tests:
         eval_time: 150m
         exp_samples:
           - {labels: '{alertname="TallynetPeerBlocked"}', value: 1}
+
+  - name: the certificate of one of two gateways expires in 13 days
+    interval: 1m
+    input_series:
+      - {series: 'tallynet_gateway_certificate_expiry_timestamp_seconds{job="tallynet",instance="a"}', values: 1123200x150}
+      - {series: 'tallynet_gateway_certificate_expiry_timestamp_seconds{job="tallynet",instance="b"}', values: 1296000x150}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150m
+        exp_samples:
+          - {labels: '{alertname="TallynetGatewayCertificateExpiring"}', value: 1}

@@ -1,5 +1,7 @@
 """`tallynet gateway`."""
 
+import ssl
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 import click
@@ -16,13 +18,20 @@ from tallynet.cluster.gateways import (
 )
 from tallynet.cluster.key_file import read_key_file
 from tallynet.cluster.manifest import PEERS_NAME, load_cluster
-from tallynet.cluster.server_lists import load_authority, sign_server_list, submit_server_list
+from tallynet.cluster.server_lists import (
+    load_authority,
+    read_network_keyring,
+    sign_server_list,
+    submit_server_list,
+)
 from tallynet.cluster.signer import open_signer
 from tallynet.cluster.tickets import DEFAULT_BATCH_TIMEOUT_SECONDS, import_phones, issue_tickets
+from tallynet.errors import OperatorError
 from tallynet.formatting import format_count, format_peers
-from tallynet.runtime.directory import SERVER_LIST_NAME
+from tallynet.phone.transport import verify_server_certificate
+from tallynet.runtime.directory import SERVER_LIST_NAME, read_genesis
 from tallynet.runtime.documents import read_document
-from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
+from tallynet.runtime.files import PUBLIC_FILE_MODE, is_existing_path, replace_file
 from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, GatewayConfig
 from tallynet.voter_protocol.fields import INDEX
 from tallynet.voter_protocol.statements import Ticket
@@ -119,17 +128,55 @@ def publish_list(
     if tls_root is not None and platform_tls:
         raise click.UsageError("Give at most one of --tls-root and --platform-tls.")
     root = b"" if platform_tls else None if tls_root is None else read_tls_root(tls_root)
-    if not (request_paths or (directory / SERVER_LIST_NAME).exists()):  # after `gateway init`
-        request_paths = tuple(sorted(directory.glob(f"{PEERS_NAME}/*/{REQUEST_NAME}")))
     added = [read_document(path, GatewayRequest) for path in request_paths]
     print_wait_notice(timeout)
     client = Client.from_peer_directory(peer_directory)
+    if not (added or is_existing_path(directory / SERVER_LIST_NAME)):
+        added = _read_initial_requests(directory, client)
+    if added or root is not None:
+        _check_tls_certificates(directory, client, added, removed, root)
     orders = sign_server_list(directory, client, added, removed, root, first_replaced_round or 0)
     newest = submit_server_list(directory, client, orders, timeout)
     click.echo(
         f"Server list {newest.content.sequence} has {format_peers(newest.servers)}, with a quorum "
         f"of {newest.content.quorum}. Ship {directory / SERVER_LIST_NAME} with the application."
     )
+
+
+def _read_initial_requests(directory: Path, client: Client) -> list[GatewayRequest]:
+    """Return those of `gateway init`, which also enables the directories of removed servers."""
+    paths = sorted(directory.glob(f"{PEERS_NAME}/*/{REQUEST_NAME}"))
+    registered = {member.index for member in client.get_members().members}
+    requests = (read_document(path, GatewayRequest) for path in paths)
+    return [request for request in requests if request.server.index in registered]
+
+
+def _check_tls_certificates(
+    directory: Path,
+    client: Client,
+    added: Sequence[GatewayRequest],
+    removed: Collection[int],
+    tls_root: bytes | None,
+) -> None:
+    """Refuse a list under which a phone would refuse every gateway that this machine reaches."""
+    lists = read_network_keyring(read_genesis(directory), client).server_lists
+    if tls_root is None and not lists:  # the first one has the operator's own authority
+        return
+    root = lists[-1].content.tls_root if tls_root is None else tls_root
+    servers = [*(lists[-1].content.servers if lists else ()), *(item.server for item in added)]
+    urls = {server.index: server.url for server in servers if server.index not in removed}
+    refusals = []
+    for url in dict.fromkeys(urls.values()):
+        try:
+            verify_server_certificate(url, root)
+            return
+        except ssl.SSLCertVerificationError as error:
+            refusals.append(f"  {url}: {error.verify_message}")
+        except OSError:
+            continue  # phones may have a route that this machine lacks
+    if refusals:
+        message = f"phones would refuse these gateways; first replace their {TLS_CERTIFICATE_NAME}"
+        raise OperatorError("\n".join([f"{message}, and restart them:", *refusals]))
 
 
 @gateway.command("ticket")

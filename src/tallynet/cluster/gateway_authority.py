@@ -10,29 +10,30 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from tallynet.runtime.documents import parse_file
-from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
+from tallynet.runtime.files import PUBLIC_FILE_MODE, is_existing_path, replace_file
 from tallynet.runtime.hosts import parse_address
 from tallynet.voter_protocol.keys import derive_signing_key
 
 AUTHORITY_KEY_NAME = "gateway-authority.key"
 AUTHORITY_CERTIFICATE_NAME = "gateway-authority.crt"
 SECRET_BYTES = 32
-# TLS only keeps votes private here, and an expired certificate would cut off every phone.
-_LIFETIME = datetime.timedelta(days=20 * 365)
-_CLOCK_TOLERANCE = datetime.timedelta(days=7)
+# TLS only keeps votes private here, and a phone's clock can have any value. These are the first
+# and the last time of RFC 5280.
+_NOT_BEFORE = datetime.datetime(1950, 1, 1, tzinfo=datetime.UTC)
+_NOT_AFTER = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
 
 
 class GatewayAuthority:
     def __init__(self, directory: Path) -> None:
         """Create its files in `directory` if they are absent."""
         key_path, root_path = directory / AUTHORITY_KEY_NAME, directory / AUTHORITY_CERTIFICATE_NAME
-        if not (key_path.exists() or root_path.exists()):
+        if not (is_existing_path(key_path) or is_existing_path(root_path)):
             replace_file(key_path, secrets.token_bytes(SECRET_BYTES))
         secret = parse_file(key_path, _check_secret)
         self.list_key = derive_signing_key(secret, "server lists")
         self._tls_key = derive_signing_key(secret, "TLS authority").private_key
         self._name = _build_name(f"tallynet {self.list_key.public_key[1:9].hex()}")
-        if not root_path.exists():
+        if not is_existing_path(root_path):
             replace_file(root_path, self._create_root(), PUBLIC_FILE_MODE)
         self.tls_root = read_tls_root(root_path)
 
@@ -55,7 +56,6 @@ class GatewayAuthority:
     def _start_certificate(
         self, subject: x509.Name, public_key: ec.EllipticCurvePublicKey, is_authority: bool
     ) -> x509.CertificateBuilder:
-        now = datetime.datetime.now(datetime.UTC)
         usage = x509.KeyUsage(
             digital_signature=not is_authority,
             content_commitment=False,
@@ -69,8 +69,8 @@ class GatewayAuthority:
         )
         return (
             x509.CertificateBuilder(self._name, subject, public_key, x509.random_serial_number())
-            .not_valid_before(now - _CLOCK_TOLERANCE)
-            .not_valid_after(now + _LIFETIME)
+            .not_valid_before(_NOT_BEFORE)
+            .not_valid_after(_NOT_AFTER)
             .add_extension(x509.BasicConstraints(is_authority, None), critical=True)
             .add_extension(usage, critical=True)
             .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
@@ -82,8 +82,19 @@ class GatewayAuthority:
 
 def read_tls_root(path: Path) -> bytes:
     """Return the PEM certificate of `path` in DER."""
-    certificate = parse_file(path, x509.load_pem_x509_certificate)
-    return certificate.public_bytes(serialization.Encoding.DER)
+    return parse_file(path, _parse_root).public_bytes(serialization.Encoding.DER)
+
+
+def _parse_root(content: bytes) -> x509.Certificate:
+    """Python phones of release 0.3.0 trust no intermediate authority."""
+    root, *others = x509.load_pem_x509_certificates(content)
+    if others:
+        raise ValueError(f"it has {len(others) + 1} certificates; expected only the root")
+    if root.issuer != root.subject:
+        raise ValueError(f"its issuer is {root.issuer.rfc4514_string()}; expected that root")
+    if root.not_valid_after_utc < datetime.datetime.now(datetime.UTC):
+        raise ValueError(f"it has expired on {root.not_valid_after_utc:%Y-%m-%d}")
+    return root
 
 
 def _check_secret(secret: bytes) -> bytes:

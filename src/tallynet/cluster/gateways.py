@@ -1,6 +1,7 @@
 """Makes servers gateways: in a new network, or one at a time in a running one."""
 
 import itertools
+import re
 import secrets
 import urllib.parse
 from collections import defaultdict
@@ -9,7 +10,7 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives import serialization
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from tallynet.cluster.gateway_authority import GatewayAuthority
 from tallynet.cluster.manifest import Cluster
@@ -24,7 +25,7 @@ from tallynet.runtime.directory import (
     load_peer_directory,
 )
 from tallynet.runtime.documents import write_document
-from tallynet.runtime.files import PUBLIC_FILE_MODE, create_file, replace_file
+from tallynet.runtime.files import PUBLIC_FILE_MODE, create_file, is_existing_path, replace_file
 from tallynet.runtime.gateway.config import (
     GATEWAY_CONFIG_NAME,
     TLS_CERTIFICATE_NAME,
@@ -39,6 +40,7 @@ from tallynet.voter_protocol.statements import MAX_SERVER_COUNT, Server, ServerL
 
 REQUEST_NAME = "gateway-request.json"
 _TLS_PURPOSE = "TLS server"
+_URL_PATH = re.compile(r"(?:[/A-Za-z0-9._~!$&'()*+,;=:-]|%[0-9A-Fa-f]{2})*")  # RFC 3986
 
 
 class GatewayRequest(Struct, frozen=True):
@@ -51,7 +53,7 @@ class GatewayRequest(Struct, frozen=True):
     def __post_init__(self) -> None:
         load_public_key(self.server.public_key)
         load_public_key(self.tls_public_key)
-        parse_url_host(self.server.url)
+        force_setattr(self, "server", replace(self.server, url=normalize_url(self.server.url)))
 
     def issue_certificate(self, authority: GatewayAuthority) -> bytes:
         host = parse_url_host(self.server.url)
@@ -69,14 +71,25 @@ def parse_url_host(url: str) -> str:
     return normalize_host(parts.hostname)
 
 
+def normalize_url(url: str) -> str:
+    """Return the spelling that every client accepts. Its host is the one that is certified."""
+    host, parts = parse_url_host(url := url.strip().rstrip("/")), urllib.parse.urlsplit(url)
+    if not (url.isprintable() and _URL_PATH.fullmatch(parts.path)):
+        raise OperatorError(f"the URL is {url!r}; expected other characters to be percent-encoded")
+    port = "" if parts.port is None else f":{parts.port}"
+    return f"https://{_format_host(host)}{port}{parts.path}"
+
+
+def _format_host(host: str) -> str:
+    return f"[{host}]" if ":" in host else host
+
+
 def build_request(
     member: Member, private_key: bytes, port: int | None, url: str = ""
 ) -> GatewayRequest:
-    host = f"[{member.host}]" if ":" in member.host else member.host
+    url = normalize_url(url or f"https://{_format_host(member.host)}:{port or member.port}")
     public_key = derive_signing_key(private_key).public_key
-    server = Server(
-        member.index, public_key, url.rstrip("/") or f"https://{host}:{port or member.port}"
-    )
+    server = Server(member.index, public_key, url)
     tls_key = derive_signing_key(private_key, _TLS_PURPOSE)
     return GatewayRequest(server, member.public_key, tls_key.public_key)
 
@@ -98,7 +111,7 @@ def enable_cluster_gateways(cluster: Cluster, authority: GatewayAuthority) -> li
     servers = (path for path in paths if load_peer_config(path).member.is_dialable)
     indices = []
     for path in itertools.islice(servers, MAX_SERVER_COUNT):
-        if not (path / TLS_CERTIFICATE_NAME).exists():
+        if not is_existing_path(path / TLS_CERTIFICATE_NAME):
             request = enable_gateway(path, read_gateway_config(path) or GatewayConfig())
             certificate = request.issue_certificate(authority)
             replace_file(path / TLS_CERTIFICATE_NAME, certificate, PUBLIC_FILE_MODE)
@@ -107,7 +120,7 @@ def enable_cluster_gateways(cluster: Cluster, authority: GatewayAuthority) -> li
 
 
 def _write_gateway_files(peer_directory: Path, private_key: bytes, config: GatewayConfig) -> None:
-    if not (peer_directory / TLS_KEY_NAME).exists():  # it may be the operator's own
+    if not is_existing_path(peer_directory / TLS_KEY_NAME):  # it may be the operator's own
         pem = derive_signing_key(private_key, _TLS_PURPOSE).private_key.private_bytes(
             serialization.Encoding.PEM,
             serialization.PrivateFormat.PKCS8,

@@ -36,6 +36,7 @@ from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableEr
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.gateway.admission import Admission
 from tallynet.runtime.gateway.shared_port import SharedPort
+from tallynet.runtime.gateway.tls_expiry import TlsExpiry
 from tallynet.runtime.guarded_requests import GuardedRequests
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
 from tallynet.runtime.keys import derive_tunnel_key
@@ -119,6 +120,7 @@ class Driver(PeerDriver):
         self.storage_error: str | None = None
         self.commit_count = 0
         self.admission: Admission | None = None  # a gateway sets it
+        self.tls_expiry: TlsExpiry | None = None  # likewise
         self._loop = asyncio.get_running_loop()
         # Completes when the driver stops, with the exception that stopped it, if any.
         self.stopped: asyncio.Future[BaseException | None] = self._loop.create_future()

@@ -51,6 +51,16 @@ def resolve_host(host: str) -> list[str]:
     return list(dict.fromkeys(str(address[0]) for *_, address in entries))
 
 
+def list_listen_addresses(host: str) -> list[str]:
+    """Like `resolve_host`, but `::` is every address of both families.
+
+    A dual-stack socket would report its IPv4 clients with IPv6 addresses, all in one /64.
+    """
+    address = parse_address(host)
+    is_ipv6_wildcard = address is not None and address.version == 6 and address.is_unspecified
+    return [host, "0.0.0.0"] if is_ipv6_wildcard else resolve_host(host)
+
+
 def find_own_addresses(member: Member, members: Iterable[Member]) -> list[str]:
     """Return the addresses of `member.host` to listen on and to send from.
 

@@ -31,7 +31,7 @@ from tallynet.runtime.fair_share import get_address_group, select_oldest_entry
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES
 from tallynet.runtime.gateway.shared_port import SharedPort
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion
-from tallynet.runtime.hosts import find_own_addresses, is_loopback_host, resolve_host
+from tallynet.runtime.hosts import find_own_addresses, is_loopback_host, list_listen_addresses
 from tallynet.runtime.limits import TransportLimits, count_evictable_links
 from tallynet.runtime.listen_options import SocketAddress
 from tallynet.runtime.logs import log_info, log_warning
@@ -146,7 +146,9 @@ class Transport:
         host, port = bound or (member.host, listen_port or member.port)
         try:
             addresses = (
-                resolve_host(host) if bound else find_own_addresses(member, members.values())
+                list_listen_addresses(host)
+                if bound
+                else find_own_addresses(member, members.values())
             )
             self._dialer = Dialer(addresses, member.is_dialable and bound is None)
             if member.is_dialable:

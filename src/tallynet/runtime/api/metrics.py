@@ -139,6 +139,11 @@ class _PeerCollector(Collector):
                 "1 while this gateway signs certificates for phones.",
                 None if refusal is None or not driver.peer.keyring.has_phones else not refusal,
             ),
+            (
+                "gateway_certificate_expiry_timestamp_seconds",
+                "When this gateway's TLS chain or the server list's root expires.",
+                None if driver.tls_expiry is None else driver.tls_expiry.compute_expiry_time(),
+            ),
             ("disk_size_bytes", "Size of the file system of the state.", disk[0] if disk else None),
             (
                 "disk_free_bytes",

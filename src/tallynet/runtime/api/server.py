@@ -10,7 +10,7 @@ from tallynet.runtime.api.connection import Connection, ConnectionGroup, Handler
 from tallynet.runtime.api.proof import API_HOST as API_HOST
 from tallynet.runtime.event_loop import start_server
 from tallynet.runtime.files import PRIVATE_FILE_MODE
-from tallynet.runtime.hosts import resolve_host
+from tallynet.runtime.hosts import list_listen_addresses
 from tallynet.runtime.listen_options import SocketAddress
 
 _LISTEN_BACKLOG = 1_024
@@ -50,7 +50,7 @@ async def serve_remote_http(
 
     async with _close_servers(group) as servers:
         with _explain_failure(name, address):
-            for host in resolve_host(address.host):
+            for host in list_listen_addresses(address.host):
                 servers.append(
                     await start_server(create_connection, host, address.port, _LISTEN_BACKLOG)
                 )

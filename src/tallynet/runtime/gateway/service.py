@@ -14,7 +14,8 @@ from tallynet.runtime.gateway.admission import Admission
 from tallynet.runtime.gateway.config import GatewayConfig
 from tallynet.runtime.gateway.reads import PhoneReads
 from tallynet.runtime.gateway.tls import load_tls_context
-from tallynet.runtime.hosts import get_family, is_local_address, resolve_host
+from tallynet.runtime.gateway.tls_expiry import TlsExpiry
+from tallynet.runtime.hosts import get_family, is_local_address, list_listen_addresses
 from tallynet.runtime.logs import log_info
 
 LISTEN_BACKLOG = 1_024
@@ -32,6 +33,8 @@ def serve_gateway(driver: Driver, config: GatewayConfig) -> Iterator[None]:
         elif config.port is not None:
             listeners = _open_listeners(directory.config.member.host, config.port, resources)
         load_tls_context(directory.path)  # the operator gets its error, instead of a worker
+        driver.tls_expiry = expiry = TlsExpiry(directory.path, lambda: driver.peer.keyring)
+        resources.callback(expiry.close)
         reads = PhoneReads(driver)
         gateway.routes.handle_read = reads.handle_read
         resources.callback(reads.cancel_reads)
@@ -57,7 +60,7 @@ def serve_gateway(driver: Driver, config: GatewayConfig) -> Iterator[None]:
 def _open_listeners(host: str, port: int, resources: contextlib.ExitStack) -> list[socket.socket]:
     listeners = []
     try:
-        addresses = resolve_host(host)
+        addresses = list_listen_addresses(host)
         for address in list(filter(is_local_address, addresses)) or addresses:
             listener = socket.create_server(
                 (address, port), family=get_family(address), backlog=LISTEN_BACKLOG

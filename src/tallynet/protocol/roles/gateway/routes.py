@@ -218,8 +218,7 @@ class Routes:
 
     def _handle_state(self, request: _Request) -> None:
         parameters, status = request.parameters, self._view.get_status()
-        oldest_round = status.last_final_round - parameters.backlog + 1 if parameters.backlog else 0
-        round_number = max(parameters.after + 1, oldest_round)
+        round_number = self._select_served_round(parameters, status.last_final_round)
         is_final = round_number <= status.last_final_round
         sections: dict[str, Any] = {"status": status}
         version = 0 if parameters.settings else self.get_state_version()  # it omits the settings
@@ -238,6 +237,9 @@ class Routes:
         # No later final round exists to which `backlog` could skip.
         may_skip = parameters.backlog is not None and round_number >= status.last_final_round
         is_skipped = may_skip and self._results.are_labels_lost(round_number)
+        oldest_round = status.last_final_round - (parameters.backlog or 0) + 1
+        if is_skipped or (not is_next and round_number > oldest_round):
+            version = 0  # lost labels can return
         if not (is_skipped or (is_next and parameters.decided)):
             has_base = is_next and bool(parameters.base)
             transfer, payload = self._results.get_payload(round_number, has_base, request.client)
@@ -248,13 +250,23 @@ class Routes:
             self._check_availability()
         certificate = self._results.find_certificate(round_number, is_final, request.client)
         if certificate is not None:
-            version = 0 if is_skipped else version  # lost labels can return
             self._send_certificate(request, certificate, version, **sections)
             return
         self._check_availability()
         self._collector.check_capacity()
         send_certificate: CertificateCallback = partial(self._send_certificate, request, **sections)
         self._results.collect_certificate(round_number, is_final, send_certificate)
+
+    def _select_served_round(self, parameters: Parameters, last_final_round: int) -> int:
+        """With `backlog`, a phone also skips each earlier round whose labels are lost."""
+        if not parameters.backlog:
+            return parameters.after + 1
+        round_number = max(parameters.after, last_final_round - parameters.backlog) + 1
+        if parameters.decided and round_number == parameters.after + 1:  # the phone has its labels
+            return round_number
+        while round_number < last_final_round and self._results.are_labels_lost(round_number):
+            round_number += 1
+        return round_number
 
     def _read_decision_hash(self, round_number: int, client: Hashable) -> bytes:
         if not self._view.is_hash_cached(round_number):
@@ -307,11 +319,12 @@ class Routes:
         if self._votes.needs_vector(vote):
             if transfer.size > (limit := compute_max_payload_size(vote.task)):
                 raise RefusalError("too_large", f"size is {transfer.size}; the limit is {limit}")
+            codec = self._get_codec(vote, transfer.base_round)  # it fails at the first part
             data = self._uploads.add_part(vote.voter, transfer, part, self._clock.now)
             if isinstance(data, Transfer):
                 self._send_body(request, 202, transfer=data)
                 return
-            payload = Payload(self._get_codec(vote, transfer.base_round), data)
+            payload = Payload(codec, data)
         send_receipt = partial(self._send_certificate, request)
         self._votes.submit_vote(vote, payload, send_receipt, request.parameters.attempt)
 
