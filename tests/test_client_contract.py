@@ -103,6 +103,14 @@ def test_invalid_arguments_are_client_errors(tmp_path):
             api.Client(*arguments)
     with pytest.raises(api.ClientError, match=r"peer\.json"):
         api.Client.from_peer_directory(tmp_path)
+    for call in (
+        lambda: api.Client(url, "wörter\n"),
+        lambda: api.Client.from_peer_directory(None),
+        lambda: api.Client(url, TOKEN).get_labels(1, timeout=10**400),
+        lambda: api.Client(url, TOKEN).get_tally(1, permission="\ud800"),
+    ):
+        with pytest.raises(api.ClientError, match=r"expected|argument"):
+            call()
 
 
 @pytest.mark.parametrize("language", ["python", "node"])

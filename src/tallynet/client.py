@@ -176,6 +176,8 @@ class Client:
             )
         if not isinstance(api_token, str):
             raise ClientError(f"api_token has the type {type(api_token).__name__}; expected str")
+        if not (api_token.isascii() and api_token.isprintable()):
+            raise ClientError("api_token has other characters; expected printable ASCII")
         if not _convert_seconds("response_timeout", response_timeout) >= 0:
             raise ClientError(f"response_timeout is {response_timeout!r}; expected at least 0")
         self.api_url = api_url
@@ -191,7 +193,7 @@ class Client:
 
         try:
             config = load_peer_config(Path(path))
-        except (OperatorError, OSError) as error:
+        except (OperatorError, OSError, TypeError) as error:
             raise ClientError(str(error)) from error
         client = cls(format_api_url(config.api_port), config.api_token, response_timeout)
         client.is_peer_intermittent = config.member.is_intermittent
@@ -396,7 +398,10 @@ class Client:
         """Return the status and the body of a successful response."""
         deadline = deadline or self._compute_deadline(query.get("timeout", 0.0))
         query = {name: value for name, value in query.items() if value is not None}
-        target = f"{quote(path)}?{urlencode(query)}" if query else quote(path)
+        try:
+            target = f"{quote(path)}?{urlencode(query)}" if query else quote(path)
+        except UnicodeEncodeError as error:
+            raise ClientError(f"an argument is {error.object!r}; expected Unicode text") from error
         headers = {"Authorization": f"Bearer {self._api_token}"}
         try:
             with self._connect_peer(deadline) as connection:
@@ -491,7 +496,10 @@ def load_vote(path: Path) -> Vector:
 def _convert_seconds(name: str, value: object) -> float:
     if not isinstance(value, numbers.Real):
         raise ClientError(f"{name} is {value!r}; expected a number of seconds")
-    return float(value)
+    try:
+        return float(value)
+    except OverflowError as error:
+        raise ClientError(f"{name} is too large; expected a number of seconds") from error
 
 
 def _parse_labels(content: bytes) -> Vector:
