@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import compute_vector_digest
+from tallynet.voter_protocol.access import Access, encode_authorization
 from tallynet.voter_protocol.bodies import Body, Status, Transfer, encode_body
 from tallynet.voter_protocol.certificates import Signature, Signed
 from tallynet.voter_protocol.codec import PayloadCodec
@@ -404,6 +405,24 @@ def generate_receipts():
         yield name, case | {"is_violated": expected}
 
 
+def generate_authorizations():
+    ticket = TICKET.encode_record()
+    cases = {"with a ticket": (LIST, ticket), "under a later list": (NEXT_LIST, ticket)}
+    for name, (server_list, content) in (cases | {"without a ticket": (LIST, b"")}).items():
+        access = Access(NETWORK, server_list.sequence, VOTER, content)
+        signed = sign_as("phone", access, VOTER)
+        values = {
+            "server_list": sign_as("operator", server_list),
+            "voter": VOTER,
+            "ticket": content,
+        }
+        yield (
+            name,
+            values
+            | {"statement": access, "signed": signed, "header": encode_authorization(signed)},
+        )
+
+
 def generate_visit():
     def build_exchange(request_line, request, status_code, **answer):
         case = {"request_line": request_line, "request_body": encode_body(request)}
@@ -471,6 +490,7 @@ def write_files(output_directory):
         generate_list_changes,
         generate_contradictions,
         generate_receipts,
+        generate_authorizations,
         generate_visit,
     ):
         path = output_directory / f"{generate_cases.__name__.removeprefix('generate_')}.txt"

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from tallynet.voter_protocol import bodies, certificates, statements
+from tallynet.voter_protocol.access import Access, decode_authorization, encode_authorization
 from tallynet.voter_protocol.bodies import decode_body
 from tallynet.voter_protocol.certificates import Signed, VerificationError
 from tallynet.voter_protocol.codec import PayloadCodec
@@ -64,6 +65,16 @@ def test_record(case):
             value = get_field(record, path)
             value = int(value) if isinstance(value, bool) else value
             assert (value.hex() if isinstance(value, bytes) else str(value)) == case[path]
+
+
+@parametrize_cases("authorizations")
+def test_authorization(case):
+    server_list, voter = parse_list(case["server_list"]), int(case["voter"])
+    fields = server_list.network_id, server_list.sequence, voter, bytes.fromhex(case["ticket"])
+    signed = decode_authorization(case["header"])
+    assert Access(*fields).encode_record().hex() == case["statement"] == signed.statement.hex()
+    assert encode_authorization(parse_signed(case["signed"])) == case["header"]
+    assert signed.is_signed_by(voter, derive_signing_key(b"phone").public_key)
 
 
 @parametrize_cases("bodies")

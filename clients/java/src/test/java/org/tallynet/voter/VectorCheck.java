@@ -84,6 +84,13 @@ public final class VectorCheck {
                 Receipt receipt = new Receipt(getBytes("receipt"));
                 expectValue("is_violated", receipt.isViolatedBy(result, participation));
                 break;
+            case "authorizations.txt":
+                expectValue(
+                        "statement",
+                        Records.encodeAccess(
+                                getList("server_list"), getInteger("voter"), getBytes("ticket")));
+                expectValue("header", Gateways.formatAuthorization(getBytes("signed")));
+                break;
             case "visit.txt":
                 checkExchange();
                 break;
