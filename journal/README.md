@@ -38,6 +38,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Phones expire by the reports of a quorum of the gateways](decisions/expiry.md)
 - [Failure detection and retransmission](decisions/failure-detection.md)
 - [Who loses when a gateway's budget is exhausted](decisions/fair-budgets.md)
+- [Fallback addresses of a phone](decisions/fallback-addresses.md)
 - [The round at the bare server's time](decisions/fast-round.md)
 - [Fleets with few servers](decisions/few-servers.md)
 - [Tests that failed at random](decisions/flaky-tests.md)
@@ -210,15 +211,25 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-710: a tally request used the probe count of the previous task](bugs/api-710-tally-range-of-the-previous-task.md)
 - [api-711: a phone that could not write reports an earlier final round](bugs/api-711-full-disk-lowers-a-phones-round.md)
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
+- [clients-1: one flipped bit changed a phone's labels](bugs/clients-1-flipped-bit-changes-labels.md)
 - [clients-2: a running phone served replaced labels from its archive](bugs/clients-2-replaced-labels-in-the-archive.md)
 - [clients-3: an announced task fills a phone's disk](bugs/clients-3-task-file-fills-the-disk.md)
 - [clients-5: a phone was stranded on a recovery's list](bugs/clients-5-stranded-between-lists.md)
+- [clients-6: old labels never arrived over a link that breaks](bugs/clients-6-old-labels-never-resume.md)
+- [clients-9: a truncated answer counted as an empty one (also outside-10)](bugs/clients-9-truncated-answer-read-as-empty.md)
+- [clients-10: labels that had returned were reported as lost](bugs/clients-10-returned-labels-reported-lost.md)
 - [clients-11: the backup of a phone lacked its labels](bugs/clients-11-backup-omits-labels.md)
+- [clients-13: a phone with a full disk served none of its labels](bugs/clients-13-full-disk-hides-labels.md)
 - [clients-14: after a recovery, `backlog` skipped the last final round](bugs/clients-14-backlog-skips-the-last-round.md)
+- [clients-15: a receipt was never checked after one failed check](bugs/clients-15-receipt-never-checked.md)
+- [clients-16: a stopped phone overwrote the state of a later visit](bugs/clients-16-stopped-phone-overwrites-state.md)
 - [clients-22: an update of the application strands a Java keyboard](bugs/clients-22-update-drops-the-task-of-the-state.md)
+- [clients-23: a power loss emptied the labels of the Java example](bugs/clients-23-example-labels-not-durable.md)
 - [clients-24: a slow learner with a bridge fails at a switch](bugs/clients-24-bridge-vote-uses-the-next-tasks-classes.md)
+- [clients-25: visits ignored `retained_label_rounds`](bugs/clients-25-visit-ignores-retention.md)
 - [clients-26: learners of feature vectors report readiness, and fail at the switch](bugs/clients-26-ready-learner-cannot-follow.md)
 - [clients-27: a long-lived Java keyboard overwrites what another has learned](bugs/clients-27-java-keyboard-overwrites-newer-state.md)
+- [clients-900: leads about phones](bugs/clients-900-leads-about-phones.md)
 - [core-1: long-absent servers returned without a share of any tally](bugs/core-1-returned-servers-keep-no-share.md)
 - [core-2: erased votes stayed readable in the database file](bugs/core-2-erased-votes-in-pages.md)
 - [core-3: a superseded sum of one vote outlived the erasure](bugs/core-3-superseded-sum-keeps-vote.md)
@@ -492,10 +503,12 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [operator-8: a recovery with an old ledger left all gateways silent](bugs/operator-8-old-ledger-skips-the-list.md)
 - [operator-11: a recovery could not repeat a removal that had needed `--confirm-loss`](bugs/operator-11-recovery-drops-removal-options.md)
 - [operator-12: a recovery's list needed servers that the chain lacked](bugs/operator-12-recovery-lists-unregistered-servers.md)
+- [operator-13: a phone of 0.2.0 never registered after a replacement of the servers](bugs/operator-13-key-sent-to-removed-server.md)
 - [operator-14: two uploads of tasks delete each other](bugs/operator-14-uploads-delete-each-other.md)
 - [operator-15: `cluster recover` on a healthy network made phones discard their votes](bugs/operator-15-needless-recovery-list.md)
 - [operator-16: a command that had timed out could not be repeated](bugs/operator-16-repeated-order-is-refused.md)
 - [operator-17: a peer could not start while a backup was reading its database](bugs/operator-17-start-during-backup.md)
+- [operator-19: the first list failed after a server of 0.2.0 was replaced](bugs/operator-19-first-list-has-removed-server.md)
 - [operator-22: a slow backup had neither the votes nor their sum](bugs/operator-22-slow-backup-lacks-sum.md)
 - [operator-23: a recovery applied a settings order that the network had refused](bugs/operator-23-recovery-applies-a-refused-order.md)
 - [operator-24: a backup copied a damaged blob](bugs/operator-24-backup-copies-damaged-blob.md)
@@ -546,9 +559,16 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ops-301: the status showed wrong vote counts](bugs/ops-301-status-showed-wrong-counts.md)
 - [ops-610: a server list could promise a minimum that an earlier order lowers](bugs/ops-610-server-list-ignored-unrecorded-orders.md)
 - [ops-620: the task of a failed command replaced one that was published after it](bugs/ops-620-failed-command-replaces-a-confirmed-task.md)
+- [outside-1: a Python phone on an IPv6-only network could not connect](bugs/outside-1-ipv6-only-phone.md)
+- [outside-2: a published TLS root disconnected phones for good](bugs/outside-2-tls-root-strands-phones.md)
 - [outside-3: the procedure for a lost volume silently disabled the gateway](bugs/outside-3-restore-disables-gateway.md)
+- [outside-5: nothing reported an expired gateway certificate](bugs/outside-5-certificate-expiry-unreported.md)
+- [outside-6: a repeated vote never completed behind a round-robin proxy](bugs/outside-6-round-robin-blocks-vote.md)
 - [outside-7: a backup succeeded without the blobs that it could not list](bugs/outside-7-backup-omits-unlistable-blobs.md)
+- [outside-8: a phone with an early clock could not connect](bugs/outside-8-early-clock.md)
+- [outside-9: a host name with an underscore excluded Java phones](bugs/outside-9-underscore-in-host.md)
 - [outside-12: a stopped peer on a read-only mount could not be backed up](bugs/outside-12-backup-of-read-only-mount.md)
+- [outside-13: one I/O error reset a phone's state](bugs/outside-13-stat-error-resets-state.md)
 - [page-1: a stall was called a usual wait](bugs/page-1-stall-called-usual-wait.md)
 - [page-2: a dead cohort was hidden among more than 12](bugs/page-2-dead-cohort-hidden.md)
 - [page-3: an outage named no missing peer](bugs/page-3-outage-names-no-peer.md)
@@ -563,7 +583,14 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [pilot-1: new phones that ship the announced task stop the rounds](bugs/pilot-1-new-phones-with-the-announced-task.md)
 - [pilot-2: a visit votes text that its user has deleted](bugs/pilot-2-visit-votes-deleted-text.md)
 - [pilot-4: a cohort minimum waits for servers that never vote](bugs/pilot-4-cohort-minimum-waits-for-servers.md)
+- [reports-1: an accepted URL disconnected phones](bugs/reports-1-url-published-as-typed.md)
+- [reports-2: an enrollment key installed an obsolete server list](bugs/reports-2-enrollment-key-obsolete-list.md)
 - [reports-3: `gateway publish --add` could stop all receipts](bugs/reports-3-list-without-a-running-quorum.md)
+- [reports-4: a Java phone kept a void ticket](bugs/reports-4-java-keeps-void-ticket.md)
+- [reports-5: deleting a damaged state disconnected a Java phone](bugs/reports-5-java-reset-loses-list.md)
+- [reports-6: one URL for all gateways hid a permanent error](bugs/reports-6-shared-url-hides-refusal.md)
+- [reports-7: `--listen [::]:PORT` refused IPv4](bugs/reports-7-ipv6-wildcard.md)
+- [reports-8: on a JDK, the Java phone tried one address of a name](bugs/reports-8-java-first-address.md)
 - [reports-9: one of two concurrent `gateway publish` reported a false failure](bugs/reports-9-concurrent-publish-fails.md)
 - [ret-1: a short pause of a leaving server lost final labels](bugs/ret-1-paused-leaving-server.md)
 - [ret-2: a reboot after `submit` skipped the handover](bugs/ret-2-restart-after-submit.md)
