@@ -334,3 +334,23 @@ async def test_slow_backup_has_the_sum_that_its_database_names(peer_path, tmp_pa
     with open_peer(tmp_path / "backup") as storage:
         name = storage.read_row(Key(Table.DECISION, 2)) or storage.read_row(Key(Table.DECISION, 1))
         assert storage.read_row(Key(Table.BLOB, 1, name)) == b"sum"
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="macOS does not sync with fsync")
+@pytest.mark.parametrize("has_run", [False, True])
+@run_async
+async def test_start_syncs_each_file_of_a_copied_directory(
+    peer_path, tmp_path, monkeypatch, has_run
+):
+    """core-24. One that has never run counts as current on the host that has created it."""
+    if has_run:
+        with open_peer(peer_path) as storage:
+            await write_batch(storage, WriteBatch({Key(Table.BLOB, 1, b"a"): b"value"}, {}))
+    else:
+        monkeypatch.setattr(host_record.HostRecord, "read_count_of_this_boot", lambda _: 0)
+    copy_path = shutil.copytree(peer_path, tmp_path / "copy")
+    paths, synced_inodes = [tmp_path, copy_path, *copy_path.rglob("*")], set()
+    monkeypatch.setattr(os, "fsync", lambda item: synced_inodes.add(os.fstat(item).st_ino))
+
+    with open_peer(copy_path):
+        assert [path for path in paths if path.stat().st_ino not in synced_inodes] == []

@@ -29,6 +29,9 @@ class PageEraser:
     def close(self) -> None:
         os.close(self._descriptor)
 
+    def sync_file(self) -> None:
+        os.fsync(self._descriptor)
+
     def record_wal_pages(self, page_bytes: int) -> None:
         """Call it before the WAL is truncated or reused."""
         if self._page_numbers is None:

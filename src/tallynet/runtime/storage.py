@@ -12,6 +12,7 @@ from tallynet.protocol.versions import OLDEST_VERSION
 from tallynet.runtime.blob_files import BlobFiles, split_batch
 from tallynet.runtime.checkpointer import Checkpointer, measure_wal
 from tallynet.runtime.commit_counter import CommitCounter, CommitRecord, get_counter_path
+from tallynet.runtime.copied_files import sync_peer_directory
 from tallynet.runtime.database import (
     HEADER_KEY,
     SELECT_ALL,
@@ -81,7 +82,7 @@ class Storage:
             self._modification_time_ns = _read_modification_time(path)  # before any write
             verify_file_version(path)
             main_commit_count = read_main_commit_count(path, owner)
-            eraser = resources.enter_context(contextlib.closing(PageEraser(path)))
+            self._eraser = resources.enter_context(contextlib.closing(PageEraser(path)))
             # The writer is closed last, since only it can fold the WAL into the main file.
             writer_resources = resources.enter_context(contextlib.ExitStack())
             self._reader = connect_database(path, is_writable=False)
@@ -98,7 +99,9 @@ class Storage:
             writer_resources.callback(self._writer.close)
             self._write_cursor = resources.enter_context(contextlib.closing(self._writer.cursor()))
             self._enable_wal()
-            self._checkpointer = Checkpointer(path, self._writer, eraser, header.checkpoint_count)
+            self._checkpointer = Checkpointer(
+                path, self._writer, self._eraser, header.checkpoint_count
+            )
             self._checkpointer.sync_recovered_commits(self.commit_count)
             # No committed row has a fragment of this height or an earlier one.
             self._deleted_height = self._find_erased_height()
@@ -123,6 +126,9 @@ class Storage:
             database = DatabaseSummary(self._first_header, decision, self._modification_time_ns)
             self.origin = markers.classify_database(database, self._decided_height)
             self._marked_count = markers.commit_count
+            # The copy of a directory that has never run cannot be told from its original.
+            if self.origin is not DiskOrigin.CURRENT or not self.commit_count:
+                self._sync_copied_files()
 
     def read_row(self, key: Key) -> bytes | None:
         if key.table is Table.BLOB:
@@ -249,6 +255,11 @@ class Storage:
 
         if self._checkpointer.is_due and not self._is_writing:
             self._thread.submit_job(run_checkpoint, finish_checkpoint)
+
+    def _sync_copied_files(self) -> None:
+        """Closing another descriptor of these two files would release SQLite's locks."""
+        self._eraser.sync_file()
+        sync_peer_directory(self._path.parent, [self._path, Path(f"{self._path}-shm")])
 
     def _find_erased_height(self) -> int:
         open_height = self._index.find_last_number(Table.DECISION) + 1
