@@ -40,4 +40,5 @@ def test_invalid_orders_are_refused(prepare_network):
         assert post_order(*body).get_error() == (422, expected_code)
     assert peers[0].get_status()["height"] == height
     for _ in range(2):  # a repeated order changes nothing
-        assert post_order(order, removals).parse_json() == {"height": height + 1}
+        expected = {"height": height + 1, "ballot_heights": [height]}
+        assert post_order(order, removals).parse_json() == expected
