@@ -16,6 +16,7 @@ from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
+    record_messages,
     run_round,
     start_network,
     submit_votes,
@@ -149,11 +150,15 @@ def test_children_of_a_relay_that_falls_silent_fetch_only_their_missing_chunks(c
         [parent],
         lambda sender, m: sender == parent and type(m) is RelayChunk and m.index == chunk_index + 2,
     )
+    requests, notices = (record_messages(simulation, kind) for kind in (ChunkRequest, Decided))
     submit_votes(simulation, PEERS)
     simulation.wait_for_round(2, TIMEOUT_SECONDS)
 
     simulation.wait_for_catch_up(children, FIXED_RATES.retry_delay_seconds)
-    assert simulation.count_marks()[Mark.CHUNKS_REQUESTED] >= len(children)
+    starts = {sender: request.start for sender, _, request in requests if sender in children}
+    pushed = {destination for _, destination, notice in notices if notice.entry}
+    assert starts and min(starts.values()) >= chunk_index
+    assert set(children) <= starts.keys() | pushed  # a delegate's copy can come first
 
 
 def test_child_whose_request_for_chunks_is_refused_asks_its_next_source_at_once(monkeypatch):

@@ -200,7 +200,7 @@ def test_acknowledgement_is_repeated_although_the_abort_has_lost_the_vote():
     start_peers(simulation, [12])
 
     assert poll_vote(simulation, 12, FIRST) is VoteState.ACKNOWLEDGED
-    assert poll_vote(simulation, 12, SECOND) is VoteState.ROUND_CLOSED
+    assert poll_vote(simulation, 12, SECOND) is VoteState.ALREADY_VOTED  # history-9
 
 
 def test_refused_vector_stays_refused_while_the_acknowledged_one_is_unreachable():

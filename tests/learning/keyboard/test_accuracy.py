@@ -8,6 +8,7 @@ import pytest
 from click.testing import CliRunner
 
 from tallynet.cli.main import main
+from tallynet.cluster.creation import build_first_settings
 from tallynet.dashboard.page import render_page
 from tallynet.dashboard.snapshot import SnapshotReader
 from tallynet.learning import TrainingLoop
@@ -84,4 +85,5 @@ def test_printed_options_create_a_network_with_the_accuracy_probes(tmp_path, tas
     assert result.exit_code and "expected 4 to" in result.output
     assert CliRunner().invoke(main, arguments + task.format_init_options().split()).exit_code == 0
     genesis = Genesis.decode_record((tmp_path / "network" / "genesis.msgpack").read_bytes())
-    assert genesis.settings == task.create_settings() and genesis.settings.has_accuracy_probes
+    assert genesis.settings == build_first_settings(task.create_settings())
+    assert genesis.settings.has_accuracy_probes
