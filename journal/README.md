@@ -223,6 +223,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [clients-14: after a recovery, `backlog` skipped the last final round](bugs/clients-14-backlog-skips-the-last-round.md)
 - [clients-15: a receipt was never checked after one failed check](bugs/clients-15-receipt-never-checked.md)
 - [clients-16: a stopped phone overwrote the state of a later visit](bugs/clients-16-stopped-phone-overwrites-state.md)
+- [clients-21: a visit with a backlog keeps the labels of replaced rounds](bugs/clients-21-backlog-keeps-replaced-rounds.md)
 - [clients-22: an update of the application strands a Java keyboard](bugs/clients-22-update-drops-the-task-of-the-state.md)
 - [clients-23: a power loss emptied the labels of the Java example](bugs/clients-23-example-labels-not-durable.md)
 - [clients-24: a slow learner with a bridge fails at a switch](bugs/clients-24-bridge-vote-uses-the-next-tasks-classes.md)

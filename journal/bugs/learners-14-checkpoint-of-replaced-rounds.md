@@ -6,7 +6,6 @@
 - **Fix:** The checkpoint's round and hash now change only together, from an archived result.
 - **Same mistake elsewhere:** The comparison was also skipped if the archive lacked the checkpoint's round, as after a recovery and a backlog; a visit now
   fetches that round. A new training loop skipped to its task without a hash, and now stores one.
-- **Left:** A checkpoint that 0.3.0 has stored without a hash gets one with its next round. One whose last round's labels are lost, and are not in the archive,
-  is not compared.
+- **Left:** A checkpoint that 0.3.0 has stored without a hash gets one with its next round.
 - **Cost:** None in an ordinary visit.
 - **Test:** `test_checkpoint_in_the_first_round_of_a_task_is_compared_with_the_chain` in `tests/changes/test_reverted_tasks.py`.

@@ -46,3 +46,11 @@ test takes through the rounds that a device must know. Comparing whole tallies c
 A Python command is interrupted at a drawn fsync, and a JVM is killed after a drawn time. A complete run follows each kill at once, and a new install's first
 visit has no backlog. Otherwise the rounds that a device must know would depend on where it died. The test has no recovery and no enrollment after the first;
 directed tests have those.
+
+## Results
+
+- The seeds 0 to 15 of the model test pass. On the code before these fixes, the three seeds of the suite fail, first at an order for a lower minimum that is not refused.
+  The directed tests, which use the same references, fail there at the votes and the models.
+- Of the simulator's seeds below 12,000, 287 now have both phones and task orders. All pass.
+- **A wrong first check.** The new tests were first run against the old code as it was. All failed, but several only because the old `Keyboard` forgot its trie whenever
+  the reference named the present task again. They were run again with that one method corrected, and failed for their own causes.

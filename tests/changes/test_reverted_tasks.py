@@ -3,12 +3,16 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from tallynet.client import Client
 from tallynet.embedding import EmbeddedPeer
 from tallynet.learning import TrainingLoop
+from tallynet.learning.checkpoint import restore_checkpoint, save_checkpoint
 from tallynet.learning.keyboard.learner import Keyboard
+from tallynet.phone import backfill
 from tallynet.phone.label_archive import LabelArchive
+from tallynet.phone.platform import ServerError
 from tests.changes.keyboard_fleet import run_keyboard_fleet
 from tests.cluster.support import run_command, wait_until
 
@@ -190,3 +194,24 @@ def test_new_learner_does_not_vote_beyond_its_last_round(keyboard_fleet, tmp_pat
     TrainingLoop(keyboard, task, fleet.client, path, timeout_seconds=30).run_until(1)
 
     assert fleet.client.get_status().vote == "none"
+
+
+@pytest.mark.parametrize("are_labels_lost", [False, True])
+def test_checkpoint_is_compared_with_a_round_that_the_archive_lacks(
+    keyboard_fleet, monkeypatch, are_labels_lost
+):
+    async def report_loss(*_):
+        raise ServerError("labels_lost", "no server has them")
+
+    fleet, phone = keyboard_fleet, keyboard_fleet.visitor
+    fleet.run_rounds(2, phone)
+    fleet.run_rounds(2)
+    path, keyboard = phone.directory / "model.npz", Keyboard(phone.task, phone.text_path)
+    header = restore_checkpoint(path, keyboard, phone.task.compute_digest())
+    save_checkpoint(path, keyboard, replace(header, decision_hash="00" * 32))
+    LabelArchive(phone.directory).discard_rounds(header.round)  # as a recovery does
+    if are_labels_lost:
+        monkeypatch.setattr(backfill, "fetch_old_labels", report_loss)
+    arguments = ("learn", "visit", phone.directory, *phone.list_options(), "--backlog=1")
+
+    assert "has another decision" in run_command(*arguments, exit_code=1)

@@ -45,6 +45,7 @@ class VisitingLearner(LabelArchive):
         genesis = read_genesis(phone_directory)
         self._learner, self._checkpoint_path = learner, checkpoint_path
         self._prepare_vote = prepare_vote
+        self._lost_round_hashes: dict[int, str] = {}
         self._tasks = TaskTracker(learner, task, checkpoint_path)
         self.accepts_task_files = self._tasks.can_migrate
         self._first_task_digest = genesis.settings.task_digest
@@ -71,6 +72,9 @@ class VisitingLearner(LabelArchive):
 
     def get_last_learned_round(self) -> int:
         return self.completed_round
+
+    def accept_lost_round(self, round_number: int, decision_hash: str) -> None:
+        self._lost_round_hashes[round_number] = decision_hash
 
     def has_task(self, task: Task) -> bool:
         return self._tasks.has_task(task.task_digest)
@@ -103,8 +107,9 @@ class VisitingLearner(LabelArchive):
 
     def learn_new_rounds(self) -> None:
         """Distill the archived rounds after the checkpoint's, those of one task at once."""
-        completed = self.read_labels(self.completed_round)
-        if completed and self._header.decision_hash not in (None, completed.decision_hash):
+        completed = self.read_labels(number := self.completed_round)
+        actual_hash = completed.decision_hash if completed else self._lost_round_hashes.get(number)
+        if actual_hash and self._header.decision_hash not in (None, actual_hash):
             raise self._describe_mismatch("has another decision on this phone")
         digests = {
             number: digest

@@ -22,8 +22,10 @@ async def backfill_rounds(
     store, last_round = session.application, session.state.last_final_round
     if not isinstance(store, LabelStore) or (learned := store.get_last_learned_round()) is None:
         return
-    if 0 < learned <= last_round:  # the learner compares its decision, and extends its labels
-        await _obtain_labels(session, url, store, learned)
+    # The learner compares the decision of that round, and extends its labels.
+    if 0 < learned <= last_round and await _obtain_labels(session, url, store, learned) is None:
+        result = decode_result(await fetch_old_result(session, url, learned))
+        store.accept_lost_round(learned, result.decision_hash.hex())
     # The labels have only the digest of their task, and its result has the rest.
     held, task_digests = session.state.final_result, set()
     if downloads and held and learned < last_round:

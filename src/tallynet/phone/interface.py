@@ -95,6 +95,9 @@ class LabelStore(Application, abc.ABC):
         """A visit fetches the labels and the tasks that the store lacks from that round on."""
         return None
 
+    def accept_lost_round(self, round_number: int, decision_hash: str) -> None:
+        """The last learned round has this decision, and no server has its labels."""
+
 
 class Outcome(enum.Enum):
     ENROLLING = "a gateway has the ticket, and will have the phone registered"
