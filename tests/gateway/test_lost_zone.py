@@ -19,6 +19,8 @@ from tallynet.protocol.messages.tallying import (
     FragmentsRequest,
     RestoreRequest,
 )
+from tallynet.protocol.placement.placement import DEFAULT_UPLINK_KBPS
+from tallynet.protocol.services.blobs.chunks import WINDOW_SECONDS
 from tallynet.protocol.services.tallying import batch_rebuilder, fragment_store
 from tallynet.protocol.services.tallying.slice_counter import SliceCounter
 from tallynet.protocol.services.tallying.stored_sums import PendingTally
@@ -78,6 +80,32 @@ def test_lost_slices_cost_less_than_one_request_for_each_vote(is_listed):
 
     assert count_rebuild_requests(counts) < EARLY_VOTE_COUNT
     assert fleet.simulation.count_marks()[Mark.VOTE_BATCH_REBUILT]
+
+
+def test_batches_grow_beyond_a_window_that_fits_one_vote(monkeypatch):
+    """The servers have no registered rate, and the default one makes the window this small."""
+    monkeypatch.setattr(batch_rebuilder, "MAX_WINDOW_COUNT", 0)
+    fleet, servers = lose_zone(is_listed=True)
+    counts = count_sent_messages(fleet.simulation)
+
+    finish_round(fleet, servers)
+
+    assert count_rebuild_requests(counts) < EARLY_VOTE_COUNT
+
+
+def test_batches_decode_no_vote_while_a_spare_fragment_is_reachable(monkeypatch):
+    monkeypatch.setattr(batch_rebuilder, "rebuild_slices", lambda *_: pytest.fail("decoded"))
+    fleet, servers = lose_zone(is_listed=True)
+
+    finish_round(fleet, servers)
+
+    assert fleet.simulation.count_marks()[Mark.VOTE_BATCH_REBUILT]
+
+
+def test_server_that_never_votes_sizes_its_transfers_by_its_measured_rate():
+    fleet = Fleet(3, 10)
+    fleet.advance_time(30)
+    assert fleet.get_peer(0)._blobs.window_bytes > DEFAULT_UPLINK_KBPS * 1000 / 8 * WINDOW_SECONDS
 
 
 def test_holder_with_a_new_disk_rebuilds_its_slice_in_batches():

@@ -113,7 +113,7 @@ def _build_field_tables() -> tuple[_ByteArray, NDArray[np.intp], _ByteArray]:
     return powers, logarithms, products
 
 
-@lru_cache(maxsize=1)  # All votes of a cell have the same points, unless they are being rebuilt.
+@lru_cache(maxsize=2)  # All votes of a cell have the same points; a rebuild needs two sets.
 def _build_contributions(points: tuple[int, ...], target_points: tuple[int, ...]) -> _ByteArray:
     """Return what each byte value at each point adds to each target: [point, value, target]."""
     powers, logarithms, products = _build_field_tables()

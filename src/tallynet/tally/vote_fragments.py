@@ -14,7 +14,12 @@ from itertools import pairwise
 
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.envelope import build_envelope, split_envelope
-from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT, decode_fragments, encode_fragments
+from tallynet.tally.erasure import (
+    MAXIMUM_FRAGMENT_COUNT,
+    decode_fragments,
+    encode_fragments,
+    select_fragments,
+)
 from tallynet.tally.vector import DecodeError, Vector, split_range
 
 # With fewer fragments for each slice, the shards beside the slices cost what the parity saves.
@@ -46,6 +51,26 @@ def encode_vote_fragments(
             if is_small and saved_bytes > added_bytes:
                 return envelopes + encode_fragments(parts, holder_count)[slice_count:]
     return encode_fragments(slices, holder_count)
+
+
+def restore_fragment(fragments: Mapping[int, bytes], slice_count: int, index: int) -> bytes | None:
+    """Return fragment `index` of a vote in the systematic form, without decoding the vote.
+
+    The spare fragments must agree with the others, which detects a corrupt one. Return None if
+    there is none, if one disagrees, or if no slice among `fragments` shows that form.
+    """
+    indices = sorted(fragments)
+    if len(indices) <= slice_count or indices[0] >= slice_count:
+        return None
+    if split_envelope(fragments[indices[0]])[1] is not None:
+        return None
+    try:
+        slices = decode_fragments(fragments, slice_count, MAXIMUM_FRAGMENT_COUNT)
+    except DecodeError:
+        return None
+    expected = select_fragments(slices, [*indices[slice_count:], index])
+    is_consistent = all(expected[spare] == fragments[spare] for spare in indices[slice_count:])
+    return expected[index] if is_consistent else None
 
 
 def iterate_encodings(fragments: Mapping[int, bytes], slice_count: int) -> Iterator[list[bytes]]:

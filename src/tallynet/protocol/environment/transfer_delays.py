@@ -45,6 +45,7 @@ class TransferDelays:
         self._last_end_time = clock.now
         self._last_overload_end_time = -math.inf  # of those that other peers have announced
         self._own_overload_end_time = self._own_sample_time = -math.inf
+        self.measured_kbps = 0  # of this peer's uplink; 0 if it is unknown
         count = MIN_OVERLOAD_PINGS_PER_SECOND
         self._ping_times = deque([-math.inf] * count, maxlen=count)
 
@@ -60,6 +61,9 @@ class TransferDelays:
         """Return what the largest known overload adds to a ping interval plus its timeout."""
         end_time = max(self._own_overload_end_time, self._last_overload_end_time)
         return 2 * self._compute_delay(end_time)
+
+    def record_uplink(self, kbps: int) -> None:
+        self.measured_kbps = kbps
 
     def record_ping(self) -> None:
         self._ping_times.append(self._clock.now)

@@ -147,6 +147,7 @@ class UplinkMeter:
 
     def _update_report(self) -> None:
         kbps = math.ceil(self._estimated_kbps)
+        self._detector.delays.record_uplink(kbps)
         is_registered = _is_within_factor(kbps, self._registered_kbps, TOLERANCE_FACTOR)
         self._measured_kbps = 0 if is_registered else kbps
 

@@ -3,7 +3,7 @@
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.messages.blobs import ShareChunk
-from tallynet.protocol.placement.placement import DEFAULT_UPLINK_KBPS, get_uplink_kbps
+from tallynet.protocol.placement.placement import DEFAULT_UPLINK_KBPS
 from tallynet.protocol.records.blob import is_valid_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
@@ -25,12 +25,23 @@ class TransferWindows:
         A registered rate can be too high, so each second of delay that the transport has measured
         for `remote` divides the window further.
         """
-        members = self._history.epoch.registry.members
-        kbps = get_uplink_kbps(members[owner]) if owner in members else DEFAULT_UPLINK_KBPS
-        byte_count = min(kbps * 1000 / 8 * WINDOW_SECONDS, MAX_WINDOW_BYTES)
+        byte_count = min(self._estimate_kbps(owner) * 1000 / 8 * WINDOW_SECONDS, MAX_WINDOW_BYTES)
         return max(
             MIN_WINDOW_BYTES, int(byte_count / (1 + self._detector.delays.get_delay(remote)))
         )
+
+    def _estimate_kbps(self, owner: int) -> int:
+        """Only a vote registers a measured rate, and the servers of phones need not vote.
+
+        This peer's own measurement then stands in. It has crossed the link of another server too.
+        """
+        registry = self._history.epoch.registry
+        if owner not in registry.members:
+            return DEFAULT_UPLINK_KBPS
+        member = registry.members[owner]
+        may_never_vote = member.is_non_voting or registry.has_intermittent_peers
+        measured_kbps = self._detector.delays.measured_kbps if may_never_vote else 0
+        return member.uplink_kbps or max(measured_kbps, DEFAULT_UPLINK_KBPS)
 
 
 def cut_chunk(share: bytes, indices: bytes, offset: int, max_bytes: int) -> ShareChunk:
