@@ -37,7 +37,7 @@ def test_manifest_has_the_documented_format(tmp_path):
     assert len({peer["api_token"] for peer in peers}) == 3
     assert (tmp_path / "peers/0002/state").is_dir()
     assert load_peer_directory(tmp_path / "peers/0002").genesis.settings == Settings(
-        cluster_version=8, requires_signed_reads=True
+        cluster_version=8, requires_signed_reads=True, expire_after_rounds=3
     )
 
 
@@ -63,6 +63,7 @@ def test_options_reach_every_peer(tmp_path):
         retained_round_count=5,
         task_digest="abc",
         holders_per_cell=8,
+        expire_after_rounds=3,
         cluster_version=8,
         requires_signed_reads=True,
     )

@@ -41,7 +41,8 @@ from tallynet.runtime.api.bodies import PeerStatus
 from tallynet.runtime.directory import SERVER_LIST_NAME, has_peer_run
 from tallynet.runtime.documents import encode_document
 
-DEFAULTS = Settings(requires_signed_reads=True)
+# A genesis without `expire_after_rounds` means 10. With that, vanished phones can stop the rounds.
+DEFAULTS = Settings(requires_signed_reads=True, expire_after_rounds=3)
 MAX_LISTED_NAME_COUNT = 20
 # With fewer, one failure and one restart can stop the network. See docs/guarantees.md.
 MIN_ADVISED_ACCEPTOR_COUNT = 7
