@@ -18,4 +18,4 @@ The decision's commit deleted all of those votes, and SQLite overwrites each del
 
 ## Not covered
 
-Votes that expire without a sum are still deleted in one commit, as are the blob files of an expired round.
+Votes that expire without a sum are still deleted in one commit, as are the blob files of an expired round. Votes that expire without a sum are paced since [limits-8](limits-8-expiry-in-one-event.md).

@@ -18,4 +18,4 @@ The store keeps that index for four rounds. A deletion or a damaged row discards
 
 ## Not covered
 
-A read of a blob still scans the names of its round.
+A read of a blob still scans the names of its round. Reads of blobs use the index since [limits-8](limits-8-expiry-in-one-event.md).

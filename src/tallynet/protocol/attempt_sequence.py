@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.chain.abandoned_rows import discard_abandoned_rows
-from tallynet.protocol.chain.vote_erasure import VoteEraser, VoteIdEraser
-from tallynet.protocol.chain.vote_ids import archive_closed_sets
+from tallynet.protocol.chain.round_expiry import RoundExpiry
+from tallynet.protocol.chain.vote_erasure import VoteEraser
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.dispatcher import Handlers
 from tallynet.protocol.environment.marks import Mark
@@ -87,7 +87,7 @@ class AttemptSequence:
         self.vote_eraser = VoteEraser(
             self._clock, self._disk, self._history, self._repair.sum_checks.may_erase_inputs
         )
-        self.id_eraser = VoteIdEraser(self._clock, self._disk, self._history)
+        self.expiry = RoundExpiry(self._clock, self._disk, self._history, self.vote_eraser)
         self.attempt: Attempt | None = None
         self.postponed: PostponedStep | None = None
         self._chosen_chunks: ChosenChunks | None = None  # of the previous height
@@ -168,15 +168,8 @@ class AttemptSequence:
         self._store_proposed_labels(decisions[0])
         self._labelless = None
         self._height_states.end_height(decisions[0])
-        first_retained_round = history.first_retained_round
         history.append_decisions(decisions)
         discard_abandoned_rows(self._disk, history, decisions, self._identity)
-        for round_number in range(first_retained_round, history.first_retained_round):
-            for height in history.list_batch_heights(round_number) + history.list_summed_heights(
-                round_number
-            ):
-                archive_closed_sets(self._disk, height)
-        self.id_eraser.erase_next_ids()
         self.vote_eraser.handle_decisions(decisions)
         if ended is not None:
             self._inventory.handle_ended_height(ended.epoch.height, ended.store.fragment_store)
@@ -185,7 +178,7 @@ class AttemptSequence:
         self._finality.handle_new_height()
         if self._retained_label_count is not None:
             self._labels.truncate_labels(self._retained_label_count)
-        history.truncate_tables()
+        self.expiry.handle_decisions()
         if any(map(_needs_sync, decisions)):
             self._disk.request_sync()
         self._detector.handle_new_height(

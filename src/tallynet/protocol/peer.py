@@ -420,7 +420,7 @@ class Peer:
         self._election.check_timeouts()
         self._membership.check_timeouts()
         self._sequence.vote_eraser.check_timeouts()
-        self._sequence.id_eraser.erase_next_ids()
+        self._sequence.expiry.check_timeouts()
         self.task_files.check_timeouts(self.is_ready)
         if self.gateway is not None:
             self.gateway.check_timeouts()

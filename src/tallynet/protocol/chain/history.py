@@ -293,16 +293,6 @@ class History:
         self._index_stored_decisions()
         self.epoch = self.build_epoch(self.height)
 
-    def truncate_tables(self) -> None:
-        """Delete the votes of rounds that are no longer retained, and the logs of final rounds."""
-        disk, first_round = self._disk, self.first_retained_round
-        disk.truncate_table(Table.VOTE, first_round)
-        disk.truncate_table(Table.BLOB, first_round)
-        for table in (Table.FRAGMENT, Table.FRAGMENT_INDEX, Table.CLOSED_SET):
-            disk.truncate_table(table, self.list_heights(first_round).start)
-        # The logs of aborted attempts are kept to tell which of two vectors to recover.
-        disk.truncate_table(Table.ACCEPTOR, self.list_heights(self.epoch.round_number).start)
-
     def load_epoch(self, height: int) -> Epoch:
         return self.epoch if height == self.height else self.build_epoch(height)
 

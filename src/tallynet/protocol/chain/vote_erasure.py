@@ -44,6 +44,18 @@ class VoteEraser:
         self._rounds |= {item.height: item.round_number for item in decisions}
         self._delete_next_rows()
 
+    def erase_expired_round(self, round_number: int) -> float:
+        """Return the fraction of one commit's bytes that it has deleted at once."""
+        self._held_rounds.discard(round_number)
+        self._add_rounds([round_number])
+        is_due = self._clock.check_deadline(self._next_step_time)
+        return self._delete_next_rows() / ERASED_BYTES_PER_COMMIT if is_due else 0
+
+    def is_erasing(self, round_number: int) -> bool:
+        heights = self._history.list_heights(round_number)
+        has_keys = bool(self._keys) and self._keys[0].number in heights
+        return has_keys or not self._rounds.keys().isdisjoint(heights)
+
     def check_timeouts(self) -> None:
         for number in filter(self._may_erase_inputs, sorted(self._held_rounds)):
             self._held_rounds.remove(number)
@@ -56,8 +68,8 @@ class VoteEraser:
         for number in round_numbers:
             self._rounds |= dict.fromkeys(self._history.list_heights(number), number)
 
-    def _delete_next_rows(self) -> bool:
-        """Return whether there were any."""
+    def _delete_next_rows(self) -> int:
+        """Return their bytes."""
         keys, byte_count = [], 0
         while byte_count < ERASED_BYTES_PER_COMMIT and (self._keys or self._rounds):
             if not self._keys:
@@ -72,7 +84,7 @@ class VoteEraser:
         if self._keys or self._rounds:
             self._next_step_time = math.inf
             self._disk.call_after_next_commit(self._schedule_step)
-        return bool(keys)
+        return byte_count
 
     def _list_unneeded_keys(self, height: int) -> list[Key]:
         round_number = self._rounds.pop(height)
@@ -80,7 +92,9 @@ class VoteEraser:
         names |= self._disk.list_names(Table.FRAGMENT_INDEX, height)
         if not names or self._history.needs_votes(round_number, height):
             return []
-        if round_number in self._held_rounds or not self._may_erase_inputs(round_number):
+        if round_number >= self._history.first_retained_round and (
+            round_number in self._held_rounds or not self._may_erase_inputs(round_number)
+        ):
             self._held_rounds.add(round_number)
             return []
         return [Key(Table.FRAGMENT, height, name) for name in sorted(names)]
@@ -97,7 +111,10 @@ def _estimate_row_bytes(index_row: bytes | None) -> int:
 
 
 class VoteIdEraser:
-    """Each removal starts a pass over the archived vote ids of all expired rounds."""
+    """Removals cause a pass over the archived vote ids of all expired rounds.
+
+    A pass is finished before the next one starts, so frequent removals starve no round.
+    """
 
     def __init__(self, clock: Clock, disk: Disk, history: History) -> None:
         self._clock = clock
@@ -105,28 +122,33 @@ class VoteIdEraser:
         self._history = history
         row = disk.read_row(ERASED_KEY)
         self._position = (0, 1) if row is None else decode_value(row, tuple[int, int])
-        self._height = 0  # the next to examine, if a pass is in progress
+        self._height = 0  # the next to examine in the round of `_position`, or an earlier one
+        self._next_step_time = -math.inf
 
-    def erase_next_ids(self) -> None:
-        """Call this only after the closed sets of expired rounds have been archived."""
-        history = self._history
-        removed, stop_round = history.epoch.registry.removed, history.first_retained_round
-        if not removed or self._position == (len(removed), stop_round):
+    def erase_next_ids(self, stop_round: int) -> None:
+        """The closed sets of the rounds before `stop_round` must have been archived."""
+        history, removed = self._history, self._history.epoch.registry.removed
+        (removed_count, number), id_count = self._position, 0
+        is_finished = not removed or (removed_count == len(removed) and number >= stop_round)
+        if is_finished or not self._clock.check_deadline(self._next_step_time):
             return
-        if self._position[0] != len(removed):
-            self._position, self._height = (len(removed), 1), 0
-        self._height = self._height or history.list_heights(self._position[1]).start
-        id_count = 0
-        while self._height < history.list_heights(stop_round).start:
-            if id_count >= IDS_PER_STEP:
-                self._clock.schedule_check(self._clock.now + STEP_INTERVAL_SECONDS)
-                return
+        while id_count < IDS_PER_STEP:
+            if removed_count != len(removed) and (number >= stop_round or not removed_count):
+                removed_count, number, self._height = len(removed), 1, 0
+            if number >= stop_round:
+                break
+            heights = history.list_heights(number)
+            self._height = max(self._height, heights.start)
             vote_ids = read_vote_ids(self._disk, self._height)
             if not removed.isdisjoint(vote_ids):
                 kept = {voter: item for voter, item in vote_ids.items() if voter not in removed}
                 write_vote_ids(self._disk, self._height, kept)
                 self._disk.request_sync()
             self._height, id_count = self._height + 1, id_count + len(vote_ids)
-        if self._position[1] < stop_round:
-            self._position = (len(removed), stop_round)
+            number += self._height == heights.stop
+        else:
+            self._next_step_time = self._clock.now + STEP_INTERVAL_SECONDS
+            self._clock.schedule_check(self._next_step_time)
+        if self._position != (removed_count, number):
+            self._position = (removed_count, number)
             self._disk.write_row(ERASED_KEY, encode_value(self._position))

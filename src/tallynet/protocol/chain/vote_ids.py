@@ -8,22 +8,23 @@ from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.serialization import decode_value, encode_value
 
 MIN_RECORDED_HEIGHT_COUNT = 8  # the rows of a shorter round are quick to check
+_BYTES_PER_ID = 25  # in a row, with its voter
 
 
-def archive_closed_sets(disk: Disk, height: int) -> None:
+def archive_closed_sets(disk: Disk, height: int) -> int:
     """Merge this peer's closed sets of `height`, which are about to expire, into one row.
 
     The runtime keeps a few bytes of memory for each row with a name, but none for this one.
+    Return about how many ids it has read.
     """
     rows = disk.read_rows(Table.CLOSED_SET, height).values()
-    if list(rows) == [
-        disk.read_row(Key(Table.VOTE_IDS, height))
-    ]:  # as on a vote id replica of one cell
-        return
+    if list(rows) == [disk.read_row(Key(Table.VOTE_IDS, height))]:  # as on a replica of one cell
+        return sum(map(len, rows)) // _BYTES_PER_ID
     if merged := {
         voter: item for row in rows for voter, item in decode_value(row, Admissions).items()
     }:
         write_vote_ids(disk, height, read_vote_ids(disk, height) | merged)
+    return len(merged)
 
 
 def read_vote_ids(disk: Disk, height: int) -> Admissions:

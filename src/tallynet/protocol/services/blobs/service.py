@@ -66,7 +66,7 @@ class BlobService:
         self._timing = environment.identity.timing
         self._detector = detector
         self._history = history
-        self.store = BlobStore(disk)
+        self.store = BlobStore(disk, lambda number: number < history.first_retained_round)
         self.gate = gate
         self._windows = TransferWindows(detector, history)
         self._writer = BlobWriter(environment, detector, history, self.store, gate, tunnel)

@@ -1,6 +1,6 @@
 """This peer's shares of blobs. Each is one row, and none is kept in memory."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Key, Table
@@ -15,15 +15,16 @@ MAX_CACHED_ROUND_COUNT = 4
 
 
 class BlobStore:
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, disk: Disk, is_expired: Callable[[int], bool] = lambda _: False) -> None:
         self._disk = disk
+        self._is_expired = is_expired
         self.damage_count = 0  # of the rows that this process has found to be damaged
         self._suspect_round_count: int | None = 0  # to verify without a pause; None means all
         self._written_rounds: set[int] = set()
         self._verified_round = 0
         self._unverified_keys: list[Key] = []  # of that round
         # By round, the least recently used first, then by blob hash.
-        self._cached_indices: dict[int, dict[bytes, bytes]] = {}
+        self._cached_names: dict[int, dict[bytes, tuple[bytes, ...]]] = {}
 
     def list_indices(self, round_number: int) -> dict[bytes, set[int]]:
         """Return the indices of the fragments that are here, by blob hash."""
@@ -33,19 +34,14 @@ class BlobStore:
         return indices
 
     def list_blob_indices(self, round_number: int, blob_hash: bytes) -> set[int]:
-        """Like `list_indices`, but in constant time. `round_number` must be retained."""
-        if (indices := self._cached_indices.pop(round_number, None)) is None:
-            indices = {key: bytes(item) for key, item in self.list_indices(round_number).items()}
-        self._cached_indices[round_number] = indices
-        if len(self._cached_indices) > MAX_CACHED_ROUND_COUNT:
-            del self._cached_indices[next(iter(self._cached_indices))]
-        return set(indices.get(blob_hash, b""))
+        """Like `list_indices`, but in constant time."""
+        names = self._list_blob_names(round_number, blob_hash)
+        return {index for name in names for index in name[BLOB_HASH_BYTES:]}
 
     def read_fragments(self, round_number: int, blob_hash: bytes) -> dict[int, bytes] | None:
         """Return no more than a rebuild needs, or None if an intact row cannot be read now."""
-        names = self._disk.list_names(Table.BLOB, round_number)
         fragments: dict[int, bytes] = {}
-        for name in sorted((name for name in names if name.startswith(blob_hash)), reverse=True):
+        for name in sorted(self._list_blob_names(round_number, blob_hash), reverse=True):
             if (row := self._read_row(Key(Table.BLOB, round_number, name))) is not None:
                 fragments |= split_share(row, name[BLOB_HASH_BYTES:])
             elif name in self._disk.list_names(Table.BLOB, round_number):
@@ -57,7 +53,7 @@ class BlobStore:
     def record_damage(self) -> None:
         """One damaged row suggests more, so all are verified once."""
         self.damage_count += 1
-        self._cached_indices.clear()
+        self._cached_names.clear()
         if not self.is_verifying:
             self._suspect_round_count, self._unverified_keys = None, []
 
@@ -86,8 +82,8 @@ class BlobStore:
         self._disk.write_row(Key(Table.BLOB, round_number, blob_hash + indices), data)
         self._disk.request_sync()
         self._written_rounds.add(round_number)
-        if (cached := self._cached_indices.get(round_number)) is not None:
-            cached[blob_hash] = cached.get(blob_hash, b"") + indices
+        if (cached := self._cached_names.get(round_number)) is not None:
+            cached[blob_hash] = tuple({*cached.get(blob_hash, ()), blob_hash + indices})
 
     def take_written_rounds(self) -> set[int]:
         """Return the rounds that have got a share since the last call."""
@@ -95,10 +91,21 @@ class BlobStore:
         return rounds
 
     def delete_blobs(self, round_number: int, blob_hashes: Collection[bytes]) -> None:
-        self._cached_indices.pop(round_number, None)
+        self._cached_names.pop(round_number, None)
         for name in sorted(self._disk.list_names(Table.BLOB, round_number)):
             if name[:BLOB_HASH_BYTES] in blob_hashes:
                 self._disk.delete_row(Key(Table.BLOB, round_number, name))
+
+    def _list_blob_names(self, round_number: int, blob_hash: bytes) -> tuple[bytes, ...]:
+        names = self._cached_names.pop(round_number, None)
+        if names is None or self._is_expired(round_number):  # its rows can be deleted at any time
+            names = {}
+            for name in self._disk.list_names(Table.BLOB, round_number):
+                names[name[:BLOB_HASH_BYTES]] = (*names.get(name[:BLOB_HASH_BYTES], ()), name)
+        self._cached_names[round_number] = names
+        if len(self._cached_names) > MAX_CACHED_ROUND_COUNT:
+            del self._cached_names[next(iter(self._cached_names))]
+        return names.get(blob_hash, ())
 
     def _read_row(self, key: Key) -> bytes | None:
         """`key` is listed. The storage stops listing a row that it finds to be damaged."""
