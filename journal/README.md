@@ -115,6 +115,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Prior work](decisions/prior-work.md)
 - [The size of a quorum](decisions/quorum-size.md)
 - [A correction of the quorum's time caused a message loop](decisions/quorum-time-message-loop.md)
+- [Rebuilds are paced by their replies, and checked by parity](decisions/rebuild-window.md)
 - [A budget for the recovery](decisions/recovery-budget.md)
 - [Recovery from a mass dropout and from a partition](decisions/recovery.md)
 - [A holder that left a partition moved the fragments of running holders](decisions/redirection-after-a-heal.md)
@@ -479,9 +480,12 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [learners-16: a keyboard with its own tokenizer votes below its minimum](bugs/learners-16-keyboard-votes-below-its-minimum.md)
 - [learners-17: `task publish` refuses a task with its own tokenizer](bugs/learners-17-publish-refuses-an-own-tokenizer.md)
 - [limits-1: a large tally ended each proposer in turn](bugs/limits-1-large-manifest-ends-proposers.md)
+- [limits-2: without link rates, one lost server stalled a large round until its abort](bugs/limits-2-lost-server-stalls-a-large-round.md)
 - [limits-4: a permission for an index of 10,000,000 or more was refused](bugs/limits-4-permission-of-a-high-index.md)
 - [limits-5: confirmations loaded hundreds of old heights in one event](bugs/limits-5-old-heights-block-the-event-loop.md)
 - [limits-6: phones that returned late got four confirmations a second](bugs/limits-6-late-phones-share-four-reads.md)
+- [limits-7: with the default expiry, vanished phones stopped the rounds](bugs/limits-7-default-expiry-stops-the-rounds.md)
+- [limits-8: the end of the retention did unbounded work in one event](bugs/limits-8-expiry-in-one-event.md)
 - [mass-1: the fastest 30% took a tally that had "full redundancy"](bugs/mass-1-fastest-servers-hold-everything.md)
 - [mass-2: with several cells, returned servers held no votes](bugs/mass-2-returned-servers-hold-no-votes.md)
 - [mass-5: a second dropout aborted the attempt](bugs/mass-5-second-dropout-aborts.md)
