@@ -51,11 +51,24 @@ Holders for each slice, which is a vote's upload over its size (calculated; 1,00
 | 400 equally fast servers | 4.2 in 4 cells | 8.7 in 2 |
 | the 44 peers of mass-1 | 4.0 | 8.0 |
 
+`simulate-fleet --workload live_fleet --cpu-scale 0 --vote-pool 32`, with its 8% dropouts, from round 3 on (simulated; one seed):
+
+| fleet | build | layout | mean upload | labels, median p99 | checkpoints | rebalances after the bootstrap |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000 peers, 4 rounds | before | 3 × 103 holders, 24 slices | 1.57 V | 1.91 s | 0 | 2 |
+| | after | the same | 1.58 V | 1.78 s | 0 | 2 |
+| 300 peers, 80% outbound-only, 6 rounds | before | 49 holders, 11 slices | 1.29 V | 1.22 s | 0 | 1 |
+| | after | 58 holders, 9 slices | 1.47 V | 1.62 s | 0 | 2 |
+
+The second fleet's earlier layout did not survive the loss. Its thin servers are now holders, so none is left to replace an absent one.
+
 A holder that misses a vote and returns during the height now asks for a renewal if the vote is on under 11/12 of its own holders. Before, that needed fewer, although the status assumed 11/12.
 
 ## Wrong guesses
 
 - The oracle first chose the holders without a fragment after it had seen the random draw. No margin survives that, and no fault does it.
+- The first measurement showed no cost at all: `simulate-fleet` ran cluster version 7.
+- Three directed tests passed without their fix. In two, the outage was not long by the proposers' clocks; in one, a retransmission delivered the missing fragment.
 - The limit of three quarters made the loss of the last answering server 0. Ten existing tests showed it.
 
 ## Limits

@@ -14,6 +14,7 @@ from tallynet.simulation.scenario import build_member
 from tallynet.simulation.stored_sums import read_blob_indices
 from tallynet.tally.vote_fragments import iterate_encodings
 from tests.loss_oracle import draw_absent_servers, draw_roster, list_losses
+from tests.simulation.missing_rounds import is_round_missing
 from tests.simulation.support import (
     FIXED_RATES,
     admit_votes,
@@ -218,3 +219,33 @@ def test_vote_without_a_twelfth_of_its_fragments_survives_the_loss(version, monk
     simulation.scheduler.advance_time(DETECTION_SECONDS)
 
     check_status(simulation, members, {1: [29]})
+
+
+def test_silent_keeper_is_missing_if_a_returned_server_raises_the_loss(monkeypatch):
+    """Four of 16 keepers suffice. Without one, 15 remain among 16 servers, and 12 can be lost."""
+    members = build_members(17, 23)
+    simulation = start_fleet(members, monkeypatch)
+    voters = run_outage(simulation, [16], 700)
+    resume_peers(simulation, [16])
+    check_status(simulation, members, {1: voters})
+    assert 16 not in simulation.chain.get_keeper_shares()
+
+    simulation.stop_peers([0])
+    simulation.scheduler.advance_time(DETECTION_SECONDS)
+
+    assert is_round_missing(simulation, list_running_peers(simulation))
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_large_group_of_keepers_counts_a_cohort_by_its_share_of_the_present(version, monkeypatch):
+    members = build_members(60, 40, cohorts="a" * 20 + "b" * 30 + "c" * 25 + "d" * 25)
+    simulation = start_fleet(members, monkeypatch, version)
+    voters = run_outage(simulation, range(20), 700)
+
+    if version == OLDEST_VERSION:  # its shares cannot change
+        assert (
+            read_blob_indices(simulation, simulation.chain.get_ledger(1).sum, range(50, 60)) is None
+        )
+        assert is_round_missing(simulation, voters)
+    else:
+        check_status(simulation, members, {1: voters})
