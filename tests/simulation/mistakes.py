@@ -182,7 +182,8 @@ def reuse_inventory_of_round(original, reporter, start_voter):
 def delete_unnamed_sums(original, sequence, decisions):
     original(sequence, decisions)
     if not decisions[-1].stored:
-        sequence._blobs.store.delete_other_blobs(sequence._history.epoch.round_number, ())
+        store, round_number = sequence._blobs.store, sequence._history.epoch.round_number
+        store.delete_blobs(round_number, store.list_indices(round_number))
 
 
 def keep_sums_across_aborts(original, round_number, _attempt, *rows):

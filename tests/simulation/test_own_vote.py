@@ -22,9 +22,10 @@ from tests.simulation.support import (
 def destroy_fragments(simulation, peers):
     simulation.scheduler.advance_time(3)
     simulation.stop_peers(peers)
+    tables = (Table.FRAGMENT, Table.BLOB)  # an unrecorded sum would replace the votes
     for peer in peers:
         storage = simulation.nodes[peer].storage
-        storage.destroy_rows([key for key in storage.list_keys() if key.table is Table.FRAGMENT])
+        storage.destroy_rows([key for key in storage.list_keys() if key.table in tables])
 
 
 def test_restarted_voter_repeats_its_acknowledgement_without_its_leader():
