@@ -654,6 +654,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [security-902: anybody who reached a gateway read every round's labels](bugs/security-902-anybody-reads-the-labels.md)
 - [sim-50: two checks of the simulator refused correct runs](bugs/sim-50-two-false-violations.md)
 - [sim-400: a late request for a fold counted as a message without authorization](bugs/sim-400-late-fold-request-counted-as-refused.md)
+- [storage-1: a round whose partial sum was lost stayed missing for ever](bugs/storage-1-lost-round-stays-missing.md)
 - [trust-1: one message from a modified phone forges a round](bugs/trust-1-one-phone-forges-a-round.md)
 - [trust-2: a voter can make two vectors with one id](bugs/trust-2-short-vote-ids.md)
 - [vote-1: an abort drops acknowledged votes that can be rebuilt](bugs/vote-1-partial-link-drops-carried-vote.md)

@@ -19,10 +19,9 @@ from tests.simulation.support import (
 )
 
 
-def destroy_fragments(simulation, peers):
+def destroy_fragments(simulation, peers, tables=(Table.FRAGMENT,)):
     simulation.scheduler.advance_time(3)
     simulation.stop_peers(peers)
-    tables = (Table.FRAGMENT, Table.BLOB)  # an unrecorded sum would replace the votes
     for peer in peers:
         storage = simulation.nodes[peer].storage
         storage.destroy_rows([key for key in storage.list_keys() if key.table in tables])
@@ -65,7 +64,7 @@ def test_tally_is_not_lost_while_a_server_has_its_own_vote():
     start_peers(simulation, phones)
     run_round(simulation, servers + phones)
     simulation.stop_peers(phones)  # so round 2 is lost
-    destroy_fragments(simulation, servers)
+    destroy_fragments(simulation, servers, (Table.FRAGMENT, Table.BLOB))  # and its unrecorded sum
     simulation.network.lost_types = {RestoreRequest}
     start_peers(simulation, servers)
     lost_rounds = set()
@@ -79,3 +78,18 @@ def test_tally_is_not_lost_while_a_server_has_its_own_vote():
     assert lost_rounds == {2}
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     read_tally(simulation, servers[0], 1)
+
+
+def test_round_that_has_lost_the_sum_of_some_votes_is_lost_and_not_missing():
+    simulation, servers, _ = start_fleet(5, 0)
+    status = get_status(simulation, 0)
+    voter = max(set(servers) - {status.proposer, status.cell_leader})
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter])
+    abort_attempt(simulation, status.cell_leader)  # the recovered vote needs a sum
+    run_round(simulation, set(servers) - {voter})
+    destroy_fragments(simulation, servers, (Table.BLOB,))
+    start_peers(simulation, servers)
+
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    assert simulation.nodes[0].process.peer.requests.list_lost_rounds() == ([], [1])

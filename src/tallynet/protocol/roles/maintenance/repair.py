@@ -81,7 +81,12 @@ class Repair:
             ),
             DataKind.TASK_FILES: TaskFileShare(detector, history, task_files),
             DataKind.VOTES: VoteShare(
-                history, self._votes, self.silent_servers, self._label_repair, get_handover_height
+                history,
+                self._votes,
+                self.silent_servers,
+                self._label_repair,
+                get_handover_height,
+                lambda: self.lost_rounds[1],
             ),
         }
         self._shares = {kind: shares[kind] for kind in DataKind if self._has_share}

@@ -17,15 +17,17 @@ class VoteShare(Share):
         silent_servers: SilentServers,
         labels: LabelRepair,
         get_handover_height: Callable[[], int],
+        list_lost_rounds: Callable[[], list[int]],
     ) -> None:
         self._history = history
         self._votes = votes
         self._silent_servers = silent_servers
         self._labels = labels
         self._get_handover_height = get_handover_height
+        self._list_lost_rounds = list_lost_rounds  # no fold can replace their votes
 
     def find_missing_round(self) -> int | None:
-        rounds = set(self._votes.list_missing_rounds()) - self._labels.find_undecodable_rounds()
+        rounds = set(self._votes.list_missing_rounds()) - set(self._list_lost_rounds())
         return min(rounds, default=None)
 
     def needs_leaving_peers(self) -> bool:
@@ -46,4 +48,4 @@ class VoteShare(Share):
     def _list_handover_rounds(self) -> set[int]:
         """Return the rounds with unsummed votes that a leaving peer may hold."""
         rounds = self._votes.list_rounds_before(self._get_handover_height())
-        return set(rounds) - self._labels.find_undecodable_rounds()
+        return set(rounds) - set(self._list_lost_rounds())
