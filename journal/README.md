@@ -481,6 +481,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [learners-17: `task publish` refuses a task with its own tokenizer](bugs/learners-17-publish-refuses-an-own-tokenizer.md)
 - [limits-1: a large tally ended each proposer in turn](bugs/limits-1-large-manifest-ends-proposers.md)
 - [limits-2: without link rates, one lost server stalled a large round until its abort](bugs/limits-2-lost-server-stalls-a-large-round.md)
+- [limits-3: one read of a tally took a server above its documented memory](bugs/limits-3-tally-read-exceeds-the-memory.md)
 - [limits-4: a permission for an index of 10,000,000 or more was refused](bugs/limits-4-permission-of-a-high-index.md)
 - [limits-5: confirmations loaded hundreds of old heights in one event](bugs/limits-5-old-heights-block-the-event-loop.md)
 - [limits-6: phones that returned late got four confirmations a second](bugs/limits-6-late-phones-share-four-reads.md)

@@ -8,6 +8,7 @@ import numbers
 import re
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -38,6 +39,7 @@ from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
 from tallynet.runtime.api.bodies import RoundSettings as RoundSettings
 from tallynet.runtime.api.deadline_socket import DeadlineSocket
+from tallynet.runtime.api.npz_format import decode_npz, join_npz, read_shape
 from tallynet.runtime.api.proof import (
     API_HOST,
     CHALLENGE_HEADER,
@@ -46,6 +48,7 @@ from tallynet.runtime.api.proof import (
     verify_proof,
 )
 from tallynet.tally.histogram import Tally
+from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.vector import ABSTAIN, CountExponents, Vector, serialize_vector
 
 _Result = TypeVar("_Result")
@@ -263,11 +266,17 @@ class Client:
         If `minimum_label_votes` is above 1, `permission` is the output of `tallynet round permit`.
         """
         deadline = self._compute_deadline(timeout)
-        content = self.get_tally_npz(round_number, start, stop, timeout, permission)
+        contents = self._fetch_tally_parts(round_number, start, stop, timeout, permission)
+        deadline = deadline if len(contents) == 1 else self._compute_deadline(0)
         _, record = self._send_request("GET", f"/v1/rounds/{round_number}", {}, deadline=deadline)
         decode = msgspec.json.Decoder(RoundRecord).decode
         voter_count = len(self._parse_response(record, decode).participants)
-        return self._parse_response(content, lambda npz: _parse_tally(npz, start, voter_count))
+        pages: list[Tally] = []
+        while contents:
+            parse = partial(decode_npz, start=start, voter_count=voter_count)
+            pages.append(self._parse_response(contents.pop(0), parse))
+            start = pages[-1].stop
+        return PagedTally(tuple(pages)).join_pages()
 
     def get_tally_npz(
         self,
@@ -278,10 +287,27 @@ class Client:
         permission: str | None = None,
     ) -> bytes:
         """Return the counts of `get_tally` as a file that `scipy.sparse.load_npz` reads."""
-        path = f"/v1/rounds/{round_number}/tally"
-        return self._fetch_result(
-            path, bytes, start=start, stop=stop, timeout=timeout, permission=permission
+        return bytes(
+            join_npz(self._fetch_tally_parts(round_number, start, stop, timeout, permission))
         )
+
+    def _fetch_tally_parts(
+        self,
+        round_number: int,
+        start: int,
+        stop: int | None,
+        timeout: float,
+        permission: str | None,
+    ) -> list[bytes]:
+        """The peer needs memory for one answer at a time. `timeout` applies to each."""
+        query = {"stop": stop, "partial": "true", "timeout": timeout, "permission": permission}
+        path, contents = f"/v1/rounds/{round_number}/tally", []
+        while True:
+            status, content = self._send_request("GET", path, query | {"start": start})
+            contents.append(content)
+            if status != HTTPStatus.PARTIAL_CONTENT:
+                return contents
+            start += self._parse_response(content, read_shape)[0]
 
     def get_genesis(self) -> Genesis:
         """Return the network's first settings and members. Its digest identifies the network."""
@@ -504,10 +530,3 @@ def _convert_seconds(name: str, value: object) -> float:
 
 def _parse_labels(content: bytes) -> Vector:
     return np.frombuffer(content, "<i4").astype(np.int32)
-
-
-def _parse_tally(content: bytes, start: int, voter_count: int) -> Tally:
-    with np.load(io.BytesIO(content)) as arrays:
-        row_offsets = arrays["indptr"].astype(np.int64)
-        classes, counts = arrays["indices"].astype(np.int32), arrays["data"].astype(np.int32)
-    return Tally(start, start + len(row_offsets) - 1, voter_count, row_offsets, classes, counts)

@@ -1,6 +1,7 @@
 """The commands on a fleet whose phones are never online together."""
 
 import json
+from functools import partial
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from tallynet.phone.failover import Failover
 from tallynet.phone.platform import ServerError
 from tallynet.phone.registration import KeyRegistration
 from tallynet.runtime.api.exchange import Response, build_json_response
+from tallynet.runtime.api.npz_format import decode_npz
 from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.documents import read_document
 from tallynet.voter_protocol.certificates import Signed
@@ -296,5 +298,24 @@ def test_phone_reads_a_large_tally(tmp_path, free_ports):
             client.submit_vote(1, np.ones(probe_count, np.int32))
 
         assert clients[1].get_tally(1, timeout=HANG_TIMEOUT_SECONDS).counts.sum() == 2 * probe_count
+    finally:
+        run_command("cluster", "stop", directory)
+
+
+def test_phone_joins_the_parts_of_a_tally_for_a_client_that_reads_it_whole(tmp_path, free_ports):
+    """Five votes of this length can exceed the entries of one partial read."""
+    probe_count = 900_000
+    create_network(tmp_path, free_ports, 1, 5, "--probes", probe_count, "--classes", 5)
+    cluster = load_cluster(directory := tmp_path / "network")
+    clients = [peer.create_client() for peer in cluster.peers]
+    try:
+        run_command("cluster", "start", directory)
+        for client in clients:
+            client.submit_vote(1, np.ones(probe_count, np.int32))
+        get_tally = partial(clients[1]._send_request, "GET", "/v1/rounds/1/tally")
+
+        assert get_tally({"timeout": HANG_TIMEOUT_SECONDS, "partial": "true"})[0] == 206
+        status, content = get_tally({"timeout": HANG_TIMEOUT_SECONDS})
+        assert (status, list(decode_npz(content).counts)) == (200, [5] * probe_count)
     finally:
         run_command("cluster", "stop", directory)

@@ -28,7 +28,7 @@ from tallynet.phone.running_phone import RunningPhone
 from tallynet.phone.session import Session
 from tallynet.phone.status import adapt_status, build_offline_status
 from tallynet.phone.task_files import read_task_part
-from tallynet.protocol.genesis import MAXIMUM_TASK_FILE_BYTES, Settings
+from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, MAXIMUM_TASK_FILE_BYTES, Settings
 from tallynet.protocol.interface import Cause, VoteResult, VoteState
 from tallynet.protocol.records.registry import build_registry
 from tallynet.protocol.roles.voter.voter import Vote
@@ -43,8 +43,10 @@ from tallynet.runtime.api.bodies import (
 from tallynet.runtime.api.diagnosis import attach_diagnosis, explain_status
 from tallynet.runtime.api.endpoints import Endpoint
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
+from tallynet.runtime.api.npz_format import join_npz, read_shape
 from tallynet.runtime.api.openapi import build_openapi_document
 from tallynet.runtime.api.parameters import (
+    parse_boolean,
     parse_digest,
     parse_path_number,
     parse_query_size,
@@ -61,6 +63,7 @@ from tallynet.runtime.api.votes import (
 )
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.logs import log_info
+from tallynet.runtime.tasks import run_in_thread
 from tallynet.tally.vector import serialize_vector
 from tallynet.voter_protocol.fields import FormatError
 
@@ -387,11 +390,22 @@ class PhoneRoutes:
         # Otherwise only a gateway knows the round's probe_count.
         if self._ready_phone and self._has_first_task(parse_path_number(request, "round")):
             parse_row_range(request, self._settings.probe_count)
+        is_partial = parse_boolean(request, "partial")
         _, seconds = await self._require_final_round(request)
-        read_tally = partial(read_result, _format_target(request))
-        return await self._try_servers(
-            read_tally, max(seconds, MINIMUM_READ_SECONDS), "unavailable"
-        )
+        request.query["partial"] = "true"  # a gateway sends a large tally only in parts
+        contents = []
+        while True:
+            read_tally = partial(read_result, _format_target(request))
+            response = await self._try_servers(
+                read_tally, max(seconds, MINIMUM_READ_SECONDS), "unavailable"
+            )
+            if is_partial or response.status not in (200, 206):
+                return response
+            contents.append(response.body)
+            if response.status == 200:
+                return response._replace(body=await run_in_thread(lambda: join_npz(contents)))
+            start, _ = parse_row_range(request, MAXIMUM_PROBE_COUNT)
+            request.query["start"] = str(start + read_shape(response.body)[0])
 
     async def _get_task_part(self, request: Request) -> Response:
         file_digest = parse_digest("file_digest", request.path_parameters["file_digest"])
@@ -478,6 +492,6 @@ class PhoneRoutes:
 
 
 def _format_target(request: Request) -> str:
-    names = ("start", "stop", "permission", "include_unconfirmed", "round")
+    names = ("start", "stop", "partial", "permission", "include_unconfirmed", "round")
     query = urllib.parse.urlencode({n: request.query[n][:512] for n in names if n in request.query})
     return f"{request.path}?{query}"

@@ -247,10 +247,11 @@ class ClientRequests:
         stop: int,
         now: float,
         permission: TallyPermission | None = None,
+        is_partial: bool = False,
     ) -> PagedTally | None:
         """Return rows of a final, retained round, or None while they are being computed."""
         self._clock.advance_time(now)
-        return self._height_states.read_rows(round_number, start, stop, permission)
+        return self._height_states.read_rows(round_number, start, stop, permission, is_partial)
 
     def read_decision(self, height: int) -> bytes | None:
         is_decided = height < self._history.height  # a later row may be of another chain

@@ -86,15 +86,16 @@ class Endpoint(enum.Enum):
         "GET",
         "/v1/rounds/{round}/tally",
         "Get rows start to stop - 1 of the final tally, for scipy.sparse.load_npz.",
-        {200: BINARY_TYPE},
+        {200: BINARY_TYPE, 206: BINARY_TYPE},
         {
             **_READ_ERRORS,
             403: "permission_required",
             404: "not_final",
             410: "expired, lost",
+            413: "body_too_large",
             503: "catching_up, unavailable",
         },
-        ("start", "stop", "permission", "timeout"),
+        ("start", "stop", "partial", "permission", "timeout"),
     )
     GET_DECISION = Operation(
         "GET",

@@ -1,14 +1,11 @@
-"""The format of `scipy.sparse.save_npz`, written without SciPy, which costs 28 MB a process."""
+"""Encodes tallies for the HTTP API, within its budget of bytes in transfer."""
 
 import asyncio
-import io
 import weakref
-import zipfile  # noqa: F401 (`numpy.savez` imports it late, when no descriptor may be free)
 from collections.abc import Awaitable, Callable, Hashable
 
-import numpy as np
-
 from tallynet.runtime.api.connection import MAX_SMALL_BODY_BYTES
+from tallynet.runtime.api.npz_format import encode_npz as _encode_npz
 from tallynet.runtime.tasks import run_in_thread
 from tallynet.tally.paged_tally import PagedTally
 
@@ -48,18 +45,3 @@ def estimate_body_bytes(tally: PagedTally | None = None) -> int:
     pages = () if tally is None else tally.pages
     sizes = (page.row_offsets.nbytes + _ENTRY_BYTES * len(page.classes) for page in pages)
     return _MAX_OVERHEAD_BYTES + sum(sizes)
-
-
-def _encode_npz(class_count: int, paged: PagedTally | None) -> memoryview:
-    tally, no_entries = None if paged is None else paged.join_pages(), np.zeros(0, np.int32)
-    row_offsets = np.zeros(1, np.int64) if tally is None else tally.row_offsets
-    output = io.BytesIO()
-    np.savez(
-        output,
-        format=b"csr",
-        shape=np.array([len(row_offsets) - 1, class_count]),
-        indptr=row_offsets,
-        indices=no_entries if tally is None else tally.classes.astype(np.int32, copy=False),
-        data=no_entries if tally is None else tally.counts.astype(np.int32, copy=False),
-    )
-    return memoryview(output.getvalue())

@@ -17,6 +17,7 @@ _PARAMETER_SCHEMAS = {
     "height": {"type": "integer", "format": "int64", "minimum": 1, "maximum": MAX_NUMBER},
     "start": {"type": "integer", "minimum": 0},
     "stop": {"type": "integer", "minimum": 0},
+    "partial": {"type": "boolean"},
     "include_unconfirmed": {"type": "boolean"},
     "permission": {"type": "string"},
     "task_digest": {"type": "string"},

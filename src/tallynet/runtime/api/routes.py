@@ -24,7 +24,7 @@ from tallynet.runtime.api.bodies import (
 from tallynet.runtime.api.diagnosis import append_fault, explain_status
 from tallynet.runtime.api.endpoints import Endpoint
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
-from tallynet.runtime.api.npz import NpzEncoder
+from tallynet.runtime.api.npz import NpzEncoder, estimate_body_bytes
 from tallynet.runtime.api.openapi import build_openapi_document
 from tallynet.runtime.api.parameters import (
     parse_boolean,
@@ -57,6 +57,7 @@ TALLY_RELEASE_SECONDS = 10.0  # of waiting for capacity; the tally is then freed
 _FETCH_POLL_SECONDS = 0.9  # `Peer` keeps fetching while a request is repeated once a second
 # Votes and decisions report their progress. A vote's poll only renews the lease of a closed set.
 _WAIT_POLL_SECONDS = DEFAULT_TIMING.demand_lease_seconds / 2
+MAX_PHONE_TALLY_BYTES = 2**26  # a gateway and its worker copy the answer several times
 
 _Result = TypeVar("_Result")
 
@@ -180,6 +181,7 @@ class Routes:
             parse_row_range(request, MAXIMUM_PROBE_COUNT)
             await self._require_final_round(round_number, timeout_seconds)
         start, stop = parse_row_range(request, self._get_settings(round_number).probe_count)
+        is_partial, requested_stop = parse_boolean(request, "partial"), stop
         await self._wait_until_final(0, timeout_seconds)  # until then, its keys may be out of date
         self._check_permission(round_number, request)
 
@@ -191,7 +193,7 @@ class Routes:
             if start == stop:
                 return []
             tally = self._requests.read_tally(
-                round_number, start, stop, time.monotonic(), permission
+                round_number, start, stop, time.monotonic(), permission, is_partial
             )
             return None if tally is None else [tally]
 
@@ -209,14 +211,23 @@ class Routes:
                 raise ApiError(503, "unavailable", append_fault(message, self._driver.get_status()))
             return tallies
 
+        tallies = await fetch_tallies(deadline)
+        stop, is_partial = tallies[0].stop if tallies else stop, False  # for a second fetch
+        if request.phone is not None and estimate_body_bytes(*tallies) > MAX_PHONE_TALLY_BYTES:
+            message = (
+                f"rows {start} to {stop - 1} exceed the {MAX_PHONE_TALLY_BYTES} bytes that a phone "
+                "can read at once; give start and stop, or upgrade the phone"
+            )
+            raise ApiError(413, "body_too_large", message)
         key = (round_number, start, stop)
-        body = await self._build_tally_body(request, key, fetch_tallies, deadline)
-        return Response(body, BINARY_TYPE)
+        body = await self._build_tally_body(request, key, tallies, fetch_tallies, deadline)
+        return Response(body, BINARY_TYPE, 200 if stop == requested_stop else 206)
 
     async def _build_tally_body(
         self,
         request: Request,
         key: tuple[int, int, int],
+        tallies: list[PagedTally],
         fetch_tallies: Callable[[float], Awaitable[list[PagedTally]]],
         deadline: float,
     ) -> memoryview:
@@ -229,7 +240,6 @@ class Routes:
             async with asyncio.timeout(0):
                 await request.wait_for_capacity(byte_count)
 
-        tallies = await fetch_tallies(deadline)
         class_count = self._get_settings(key[0]).class_count
         deadline = max(deadline, time.monotonic() + MINIMUM_CAPACITY_WAIT_SECONDS)
         try:

@@ -36,6 +36,7 @@ from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.decision import Abort, Decision, Final
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.services.tallying import stored_sums
 from tallynet.protocol.services.tallying.batch_rebuilder import BatchRebuilder
 from tallynet.protocol.services.tallying.fragment_store import FragmentStore, VoteKey
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
@@ -214,23 +215,36 @@ class HeightStates:
         return self._find_fold_plan(height) is not None
 
     def read_rows(
-        self, round_number: int, start: int, stop: int, permission: TallyPermission | None
+        self,
+        round_number: int,
+        start: int,
+        stop: int,
+        permission: TallyPermission | None,
+        is_partial: bool = False,
     ) -> PagedTally | None:
         """Return rows of a final round's tally, or demand them and return None.
 
-        Without a recorded sum, the votes are counted again.
+        Without a recorded sum, the votes are counted again. With `is_partial`, the result omits
+        the last rows if it could otherwise exceed `MAX_PARTIAL_ENTRY_COUNT`.
         """
         ledger = self._history.get_ledger(round_number)
+        row_entry_count = min(
+            len(ledger.voters), self._history.get_settings(round_number).class_count
+        )
+        limit = start + max(1, stored_sums.MAX_PARTIAL_ENTRY_COUNT // max(1, row_entry_count))
+        is_partial &= limit < stop
         if ledger.sum is not None and not ledger.batches:
-            tally = self.stored_sums.demand_rows(ledger.sum, start, stop, permission)
+            sums = self.stored_sums
+            demand_rows = sums.demand_first_rows if is_partial else sums.demand_rows
+            tally = demand_rows(ledger.sum, start, stop, permission)
             return tally if isinstance(tally, PagedTally) else None
         decision, final = self._history.get_final(round_number)
-        runner = self._get_runner(decision.height, None)
-        return (
-            None
-            if runner is None
-            else runner.read_rows(start, stop, final.tally_digest, permission)
-        )
+        if (runner := self._get_runner(decision.height, None)) is None:
+            return None
+        if is_partial:  # reads within one part share its transfer
+            starts = self.get_store(decision.height).epoch.graph.tally_part_starts
+            stop = max((row for row in starts if start < row <= limit), default=limit)
+        return runner.read_rows(start, stop, final.tally_digest, permission)
 
     def unload_height(self, height: int) -> None:
         if (store := self._stores.pop(height, None)) is not None:

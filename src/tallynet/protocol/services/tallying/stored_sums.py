@@ -25,6 +25,7 @@ from tallynet.tally.steps import (
 )
 
 MAX_LOADING_PART_COUNT = 8  # for each read: those that are being fetched or decoded
+MAX_PARTIAL_ENTRY_COUNT = 2**22  # of a partial read, which has at least one row
 
 
 class BlobStore(Protocol):
@@ -115,6 +116,18 @@ class StoredSums:
         state.read_expiries[start, stop] = self._clock.now + lease
         self._clock.schedule_tick()
         return result
+
+    def demand_first_rows(
+        self, stored: Sum, start: int, stop: int, permission: TallyPermission | None
+    ) -> PagedTally | PendingTally:
+        """Like `demand_rows`, but end at a part, within `MAX_PARTIAL_ENTRY_COUNT`."""
+        if stored not in self._sums or self._sums[stored].manifest is None:
+            self.demand_rows(stored, start, start + 1, permission)
+        if (manifest := self._sums[stored].manifest) is None:
+            return PendingTally()
+        part_count = MAX_PARTIAL_ENTRY_COUNT // manifests.MAX_PART_ENTRY_COUNT
+        last_part = manifest.select_parts(start, stop)[: max(1, part_count)][-1]
+        return self.demand_rows(stored, start, min(stop, last_part.stop), permission)
 
     def check_timeouts(self) -> None:
         now = self._clock.now
