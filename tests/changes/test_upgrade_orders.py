@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.versions import NEWEST_VERSION
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -71,10 +72,50 @@ def test_rollback_after_the_order_was_recorded_cancels_it(simulation, peer):
 
 def test_version_rises_by_one_although_a_peer_is_down(simulation):
     for version in (NEXT_VERSION + 1, NEXT_VERSION, NEXT_VERSION):
-        record_order(simulation, cluster_version=version)
+        record_order(simulation, cluster_version=version, allows_unreachable=True)
     simulation.stop_peers([7])
     run_round(simulation, [peer for peer in PEERS if peer != 7])
 
     orders = simulation.chain.keyring.settings.orders
     assert [order.state for order in orders] == ["refused", "applied", "refused"]
     assert simulation.chain.epoch.settings.cluster_version == NEXT_VERSION
+
+
+def stop_peer_before_round(simulation):
+    simulation.stop_peers([39])
+    run_round(simulation, PEERS[:39])
+
+
+def stop_peer_during_tally(simulation):
+    """The tally takes so long that a poll at the cells' closing has been answered."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Supervisor, "build_final", lambda _: None)
+        admit_votes(simulation, PEERS)
+        simulation.scheduler.advance_time(3)
+        simulation.stop_peers([39])
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    simulation.wait_for_catch_up(PEERS[:39], TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("stop_peer", [stop_peer_before_round, stop_peer_during_tally])
+def test_order_waits_for_a_peer_that_was_stopped_for_its_rollback(simulation, stop_peer):
+    record_order(simulation, cluster_version=NEXT_VERSION)
+    stop_peer(simulation)
+
+    (order,) = simulation.chain.keyring.settings.orders
+    assert order.state == "pending"
+    assert "the release on peer 39 is unknown" in order.reason
+
+    start_peers(simulation, [39])
+    run_round(simulation, PEERS)
+    assert simulation.chain.keyring.settings.orders[0].state == "refused"
+
+
+def test_deferred_order_applies_once_the_peer_has_returned(simulation):
+    record_order(simulation, cluster_version=NEXT_VERSION)
+    stop_peer_before_round(simulation)
+    start_peers(simulation, [39])
+    simulation.nodes[39].process.peer.versions.newest_version = NEXT_VERSION
+    run_round(simulation, PEERS)
+
+    assert simulation.chain.keyring.settings.orders[0].first_round == 3

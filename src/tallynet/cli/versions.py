@@ -12,7 +12,8 @@ from tallynet.cluster.settings_orders import order_settings
 from tallynet.cluster.signer import open_signer
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
-from tallynet.protocol.chain.order_checks import describe_outdated_peers
+from tallynet.protocol.chain.order_checks import describe_outdated_peers, describe_unpolled_peers
+from tallynet.protocol.records.settings_history import ALLOWS_UNREACHABLE_OPTION, SettingChanges
 from tallynet.runtime.documents import encode_document
 
 
@@ -57,7 +58,8 @@ def raise_cluster_version(
     with open_signer(directory, client):  # it fails for a wrong directory, also without an order
         orders, fleet = client.get_settings().orders, client.get_versions()
     for order in orders:
-        if order.state == "pending" and "cluster_version" in order.changes:
+        is_sufficient = order.changes.get(ALLOWS_UNREACHABLE_OPTION) or not allows_unreachable
+        if order.state == "pending" and "cluster_version" in order.changes and is_sufficient:
             return report_order(order)
     version = fleet.cluster_version + 1
     if not fleet.upgraded_peers:
@@ -68,9 +70,9 @@ def raise_cluster_version(
     if fleet.current_peers:
         raise OperatorError(describe_outdated_peers(fleet.current_peers, version))
     if (absent := fleet.unreachable_peers + fleet.too_old_peers) and not allows_unreachable:
-        raise OperatorError(
-            f"the release on {format_peers(absent)} is unknown. Start or remove each such peer, "
-            "or pass --allow-unreachable"
-        )
+        raise OperatorError(describe_unpolled_peers(absent))
+    changes: SettingChanges = {"cluster_version": version}
+    if allows_unreachable:
+        changes[ALLOWS_UNREACHABLE_OPTION] = True
     print_wait_notice(timeout)
-    return report_order(order_settings(directory, client, {"cluster_version": version}, timeout))
+    return report_order(order_settings(directory, client, changes, timeout))

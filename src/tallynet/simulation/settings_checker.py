@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.decision import Decision, Final
-from tallynet.protocol.records.settings_history import Verdicts
+from tallynet.protocol.records.settings_history import ALLOWS_UNREACHABLE_OPTION, Verdicts
 from tallynet.simulation.node import Process
 from tallynet.simulation.violation import ViolationError
 
@@ -26,6 +26,7 @@ class SettingsChecker:
                 raise ViolationError("settings", f"{decision} cannot resolve order {sequence}")
             if sequence in verdicts.applied:
                 changes = msgspec.msgpack.decode(encoded, type=dict[str, Any])
+                changes.pop(ALLOWS_UNREACHABLE_OPTION, None)
                 settings = replace(settings, **changes)
         self._pending |= {o.sequence: o.changes for o in decision.key_orders if o.changes}
         if is_final:

@@ -3,7 +3,11 @@
 import hashlib
 from random import Random
 
-from tallynet.protocol.records.settings_history import SettingChanges, build_settings_order
+from tallynet.protocol.records.settings_history import (
+    ALLOWS_UNREACHABLE_OPTION,
+    SettingChanges,
+    build_settings_order,
+)
 from tallynet.simulation.node import Process
 from tallynet.simulation.simulation import Simulation
 
@@ -92,6 +96,8 @@ class SettingsOperator:
         names = random.sample(sorted(self._values), random.randint(1, 3))
         self._sequence += _SEQUENCE_STEP
         changes: SettingChanges = {name: random.choice(self._values[name]) for name in names}
+        if "cluster_version" in changes and len(names) % 2:
+            changes[ALLOWS_UNREACHABLE_OPTION] = True
         process = random.choice(processes)
         is_server = simulation.chain.epoch.is_server(process.index)
         if simulation.scenario.has_task_orders and is_server and random.random() < 0.7:

@@ -17,6 +17,7 @@ from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.settings_history import (
+    ALLOWS_UNREACHABLE_OPTION,
     OrderRefusedError,
     SettingChanges,
     Verdicts,
@@ -49,12 +50,13 @@ def judge_orders(
     registry: Registry,
     decision: Decision,
     outdated_peers: PeerSet,
+    unpolled_peers: PeerSet,
     task_delay: str = "",
 ) -> Verdicts:
     """Return the verdicts for the `Final` `decision`. The other arguments are of its height.
 
-    `outdated_peers` run, and do not speak the next cluster version. A `task_delay` is why the
-    announced task stays pending.
+    `outdated_peers` run, and do not speak the next cluster version. `unpolled_peers` may be in the
+    middle of a rollback. A `task_delay` is why the announced task stays pending.
     """
     settings, applied, refused = keyring.settings.newest_settings, [], {}
     task_sequences, deferred = [order.sequence for order, _ in keyring.settings.task_orders], {}
@@ -69,6 +71,10 @@ def judge_orders(
                 raise OrderRefusedError(describe_outdated_peers(outdated_peers, version))
             changed = _apply_order(settings, order.changes, keyring, registry, decision)
             _check_task_minimum(keyring, settings, changed, [settings])
+            is_upgrade = changed.cluster_version > settings.cluster_version
+            if is_upgrade and unpolled_peers and not order.changes.get(ALLOWS_UNREACHABLE_OPTION):
+                deferred[order.sequence] = describe_unpolled_peers(unpolled_peers)
+                continue
             settings = changed
             applied.append(order.sequence)
         except OrderRefusedError as error:
@@ -78,6 +84,13 @@ def judge_orders(
 
 def describe_outdated_peers(peers: Iterable[int], version: object) -> str:
     return f"the release on {format_peers(peers)} does not speak cluster version {version}"
+
+
+def describe_unpolled_peers(peers: Iterable[int]) -> str:
+    return (
+        f"the release on {format_peers(peers)} is unknown. Start or remove each such peer, or run "
+        "`tallynet cluster upgrade --allow-unreachable`"
+    )
 
 
 def check_verdicts(keyring: Keyring, registry: Registry, decision: Decision) -> None:

@@ -49,6 +49,8 @@ TASK_SETTINGS = (
     "task_file_size",
 )
 TASK_MINIMUM_SETTING = "task_minimum_label_votes"
+# No setting: beside `cluster_version`, it lets the order apply while acceptors are silent.
+ALLOWS_UNREACHABLE_OPTION = "allows_unreachable"
 MAX_TASK_DIGEST_LENGTH = 256  # each vote of a phone names it
 
 
@@ -61,7 +63,7 @@ class Verdicts(Struct, frozen=True, array_like=True):
 
     applied: tuple[int, ...] = ()  # sequences
     refused: dict[int, str] = {}  # the causes, for display, by sequence
-    deferred: dict[int, str] = {}  # the same for a task that stays pending
+    deferred: dict[int, str] = {}  # the same for a task or an upgrade that stays pending
 
     @classmethod
     def from_decision(cls, decision: Decision) -> Self:
@@ -113,6 +115,8 @@ def decode_changes(order: KeyOrder) -> SettingChanges:
 def apply_changes(settings: Settings, changes: SettingChanges) -> Settings:
     if not changes:
         raise OrderRefusedError("the order has no map of settings and their values")
+    if "cluster_version" in changes:
+        changes = {name: v for name, v in changes.items() if name != ALLOWS_UNREACHABLE_OPTION}
     if "task_digest" in changes:
         _check_task_changes(changes, settings.cluster_version)
         settings = replace(settings, task_minimum_label_votes=msgspec.UNSET)

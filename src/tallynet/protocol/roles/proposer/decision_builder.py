@@ -146,9 +146,10 @@ class DecisionBuilder:
         reachable = leader.promised.members
         ledger = record_sums(epoch.ledger, sums := self._folds.list_sums(self._prover.restarted))
         result = self._supervisor.build_final() if self._is_recovery_complete(ledger) else None
-        if result is not None and self.versions.delays_final:
-            return None
         if result is not None:
+            self.versions.handle_tally()
+            if self.versions.delays_final:
+                return None
             outcome, labels = result
             # The cells' reports are newer than phase 1. But a quorum will accept this decision, so
             # reports that leave less are wrong, and would give the next layout too few holders.
@@ -217,6 +218,7 @@ class DecisionBuilder:
                 epoch.registry,
                 decision,
                 self.versions.outdated_peers,
+                self.versions.find_unpolled_peers(decision),
                 self.task_switch.explain_delay(),
             )
             decision = replace(decision, order_verdicts=verdicts.encode_verdicts())
