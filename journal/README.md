@@ -516,6 +516,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [operator-16: a command that had timed out could not be repeated](bugs/operator-16-repeated-order-is-refused.md)
 - [operator-17: a peer could not start while a backup was reading its database](bugs/operator-17-start-during-backup.md)
 - [operator-19: the first list failed after a server of 0.2.0 was replaced](bugs/operator-19-first-list-has-removed-server.md)
+- [operator-21: the upgrade applied while a server was being rolled back](bugs/operator-21-rolled-back-server-exits.md)
 - [operator-22: a slow backup had neither the votes nor their sum](bugs/operator-22-slow-backup-lacks-sum.md)
 - [operator-23: a recovery applied a settings order that the network had refused](bugs/operator-23-recovery-applies-a-refused-order.md)
 - [operator-24: a backup copied a damaged blob](bugs/operator-24-backup-copies-damaged-blob.md)

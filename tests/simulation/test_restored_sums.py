@@ -1,7 +1,5 @@
 """A restore from backups of different ages keeps each tally that the disks can still yield."""
 
-from functools import partial
-
 import pytest
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
@@ -11,7 +9,7 @@ from tallynet.protocol.records.blob import BLOB_HASH_BYTES, WHOLE, hash_blob
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
-from tallynet.simulation.scenario import build_genesis, build_member
+from tallynet.simulation.scenario import build_member
 from tests.simulation.lost_rounds import poll_tally
 from tests.simulation.support import (
     FIXED_RATES,
@@ -287,10 +285,8 @@ def test_open_round_counts_the_votes_of_older_backups_in_place_of_its_lost_sum(h
     assert set(voters) <= set(simulation.wait_for_round(1, 1500).counted)
 
 
-def test_keepers_of_cluster_version_7_keep_the_votes_until_the_upgrade(monkeypatch):
-    build_old_genesis = partial(build_genesis, cluster_version=7)
-    monkeypatch.setattr("tests.simulation.support.build_genesis", build_old_genesis)
-    simulation = start_network(8, FIXED_RATES, straggler_timeout_seconds=20)
+def test_keepers_of_cluster_version_7_keep_the_votes_until_the_upgrade():
+    simulation = start_network(8, FIXED_RATES, straggler_timeout_seconds=20, cluster_version=7)
     servers, counts = list(range(8)), count_sent_messages(simulation)
     admit_votes(simulation, servers[1:])
     simulation.scheduler.advance_time(3)
