@@ -185,13 +185,16 @@ def test_phone_rejects_a_forged_or_stale_answer(network, phone, route, name):
         assert np.array_equal(phone.read_labels(2), network.labels[2].vector)
 
 
-def test_phone_rejects_the_receipt_of_an_earlier_attempt(network, phone):
+@pytest.mark.parametrize("attempt", [1, 2], ids=["before_the_stored_one", "repeated"])
+def test_phone_rejects_the_receipt_of_an_earlier_attempt(network, phone, attempt):
     network.attempt = 2
     phone.set_vote(1, generate_vector(50))
     assert phone.run_visit() == ["VOTED"]
     network.attempt = 3
     network.requests.clear()
-    network.intercept_answers("vote", lambda _, build: certify_fields(attempt=1)(network, build()))
+    network.intercept_answers(
+        "vote", lambda _, build: certify_fields(attempt=attempt)(network, build())
+    )
     assert phone.run_visit() == ["VOTED"]
     assert len({request.server for request in network.list_requests("vote")}) == 2
 

@@ -52,9 +52,7 @@ class VoteUploader:
         stored = self._vote.receipt
         receipt = Receipt.decode_record(stored.statement) if stored else None
         if receipt is None or receipt.attempt < attempt:
-            receipt = self._accept_receipt(
-                await self._send_vote(url, attempt), receipt.attempt if receipt else 0
-            )
+            receipt = self._accept_receipt(await self._send_vote(url, attempt), attempt)
         return matches_vote_digest(receipt.vote_id, self._statement.vote_digest)
 
     async def _send_vote(self, url: str, attempt: int) -> Body:
@@ -97,10 +95,11 @@ class VoteUploader:
                 raise VerificationError(f"offset is {start} after a part that ends at {stop}")
             stop = start + part_size
 
-    def _accept_receipt(self, answer: Body, stored_attempt: int) -> Receipt:
+    def _accept_receipt(self, answer: Body, open_attempt: int) -> Receipt:
+        """The receipt of an aborted attempt is a repeated answer, or that of a lagging server."""
         certificate, receipt = self._session.verify_answer(answer, Receipt)
         expected = self._statement.round_number, self._statement.voter
-        if (receipt.round_number, receipt.voter) != expected or receipt.attempt < stored_attempt:
+        if (receipt.round_number, receipt.voter) != expected or receipt.attempt < open_attempt:
             raise VerificationError(
                 f"the receipt is for voter {receipt.voter} in attempt {receipt.attempt} of round "
                 f"{receipt.round_number}"

@@ -89,7 +89,7 @@ final class VoteUploader {
             Gateways.Answer answer =
                     gateways.sendRequest(server, "vote", "&attempt=" + attempt, request);
             if (answer.status == 200) {
-                acceptReceipt(gateways.verifyCertificate(answer));
+                acceptReceipt(gateways.verifyCertificate(answer), attempt);
                 return;
             }
             // Each part must advance the offset, or one server could keep the phone uploading.
@@ -104,15 +104,14 @@ final class VoteUploader {
         }
     }
 
-    private void acceptReceipt(Signed certificate) throws IOException {
+    private void acceptReceipt(Signed certificate, int openAttempt) throws IOException {
         Receipt receipt = new Receipt(certificate.statement);
         require(
                 receipt.roundNumber == state.lastFinalRound + 1 && receipt.voter == voter,
                 "the receipt is for voter " + receipt.voter + " in round " + receipt.roundNumber);
         require(
-                state.receipt == null
-                        || receipt.attempt >= PhoneState.decodeReceipt(state.receipt).attempt,
-                "the receipt's attempt " + receipt.attempt + " precedes that of the stored one");
+                receipt.attempt >= openAttempt,
+                "the receipt's attempt is " + receipt.attempt + "; expected " + openAttempt);
         state.receipt = certificate.encoded;
         state.isRegistered = true;
         state.save();
