@@ -13,6 +13,7 @@ from tallynet.simulation.churn import Churn
 from tallynet.simulation.daily_cycle import DailyCycle
 from tallynet.simulation.faults import FaultInjector
 from tallynet.simulation.handover import Handover
+from tallynet.simulation.late_voter import LateVoter
 from tallynet.simulation.maintenance import Maintenance
 from tallynet.simulation.offline_voters import OfflineVoters
 from tallynet.simulation.partial_links import PartialLinks
@@ -69,6 +70,7 @@ class Phases:
             self._run_phase(self._run_without_faults, max_abort_count=0)
             self._run_phase(self._run_recovery_phase, max_abort_count=0)
             self._run_phase(self._run_offline_voter_phase, MAX_ABORT_COUNT)
+            self._run_phase(self._run_late_voter_phase, MAX_ABORT_COUNT)
             if self._scenario.sleep.day_seconds:
                 self._run_quiet_phase()
         elif self._scenario.disk_model is DiskModel.UNLIMITED_WIPES:
@@ -107,6 +109,10 @@ class Phases:
     def _run_offline_voter_phase(self) -> None:
         timeout = ROUND_TIMEOUT_SECONDS + self._scenario.sleep.day_seconds  # for the target
         OfflineVoters(self._simulation, self._bounds, timeout).run_round()
+
+    def _run_late_voter_phase(self) -> None:
+        timeout = ROUND_TIMEOUT_SECONDS + self._scenario.sleep.day_seconds
+        LateVoter(self._simulation, self._bounds, timeout).run_round()
 
     def _run_partial_link_phase(self) -> None:
         timeout = PARTIAL_LINK_ROUND_SECONDS + self._scenario.sleep.day_seconds
