@@ -547,3 +547,23 @@ def test_busy_worker_passes_votes_in_batches_and_delays_no_other_route(monkeypat
         assert sent_ids == list(range(6 + max_count))
 
     asyncio.run(asyncio.wait_for(run_test(), HANG_TIMEOUT_SECONDS))
+
+
+def test_peer_hears_of_a_vote_that_is_still_arriving(run_with_frontend, monkeypatch):
+    monkeypatch.setattr(frontend, "UPLOAD_NOTICE_DELAY_SECONDS", 0)
+    requests = []
+
+    def answer_request(route, query, body, send_answer):
+        requests.append((route, body))
+        send_answer(Answer(200, body))
+
+    async def run_test(endpoint):
+        endpoint.answer_request = answer_request
+        headers = b"Content-Length: 6\r\nConnection: close"
+        reader = await endpoint.open_connection(build_put(headers, b"abc"))
+        await wait_until(lambda: requests)
+        endpoint.writers[-1].write(b"def")
+        assert (await read_until_closed(reader)).count(b"HTTP/1.1") == 1
+
+    run_with_frontend(run_test)
+    assert requests == [(frontend.UPLOAD_NOTICE_ROUTE, b"abc"), ("PUT /v1/vote", b"abcdef")]

@@ -57,6 +57,7 @@ TYPES_BY_ROLES = [
         " RemovalReply FragmentsReply FragmentBatchReply TaskRequest IncrementRequest"
         " BlobInventoryRequest BlobInventoryReply SumReport"
         " StoreBlob BlobReceipt BlobRequest BlobReply RunningPhones IdlePhones"
+        " RunningPhonesRequest UploadingPhones"
         " ConfirmationRequest ConfirmationReply VoteIdsReply TaskFilePart TaskFileOffer",
     ),
     (

@@ -5,14 +5,14 @@ from collections.abc import Callable
 from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS
 from tallynet.phone.session import Session
 from tallynet.protocol.environment.timing import DEFAULT_TIMING
+from tallynet.protocol.versions import OLDEST_VERSION
 from tallynet.voter_protocol.bodies import Body, Status, require_section
 from tallynet.voter_protocol.certificates import VerificationError
 from tallynet.voter_protocol.statements import NO_DIGEST, Freshness, Presence
 
 ANSWER_TIMEOUT_SECONDS = 4.0  # beyond the time for which a server holds the request
-# The same while a round waits for this phone. Its lease ends one ping timeout after that time, and
-# the request to another server must arrive before.
-AWAITED_ANSWER_TIMEOUT_SECONDS = DEFAULT_TIMING.ping_timeout_seconds / 2
+# The same while a round waits for this phone, which must reach another server within its lease.
+AWAITED_ANSWER_TIMEOUT_SECONDS = DEFAULT_TIMING.ping_interval_seconds
 
 
 class PresenceWatch:
@@ -43,7 +43,9 @@ class PresenceWatch:
             decided = seen.last_decided_round - seen.last_final_round
             query = {"after": seen.last_final_round, "decided": decided, "attempt": seen.attempt}
             is_awaited = not decided and voted_round <= seen.last_final_round
-            timeout_seconds = DEFAULT_TIMING.compute_hold_duration(is_awaited) + (
+            settings = state.open_settings
+            version = settings.cluster_version if settings else OLDEST_VERSION
+            timeout_seconds = DEFAULT_TIMING.compute_hold_duration(is_awaited, version) + (
                 AWAITED_ANSWER_TIMEOUT_SECONDS if is_awaited else ANSWER_TIMEOUT_SECONDS
             )
         status, self.is_resumed = None, seen is None and self.freshness is not None

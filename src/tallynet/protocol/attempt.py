@@ -5,6 +5,7 @@ from typing import Any
 
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.released_votes import ReleasedVotes
+from tallynet.protocol.coordination.attendance import AttendanceResponder
 from tallynet.protocol.coordination.cell_routing import CellRouting
 from tallynet.protocol.coordination.decision_path import DecisionPath
 from tallynet.protocol.coordination.election_routing import ElectionRouting
@@ -49,6 +50,7 @@ from tallynet.protocol.messages.gateway import (
     PhoneUpload,
     PhoneVectorReply,
     RunningPhones,
+    UploadingPhones,
 )
 from tallynet.protocol.messages.history import (
     ConfirmationReply,
@@ -293,6 +295,7 @@ class Attempt:
             self.cell_leader,
             self._proposer.supervisor,
         )
+        attendance = AttendanceResponder(services, self._proposer, is_fresh, lambda: self.is_voting)
         report_routing = ReportRouting(
             services,
             router,
@@ -301,6 +304,7 @@ class Attempt:
             self.change_forwarder,
             self._proposer,
             self._requester,
+            attendance,
         )
         self.handlers: dict[type, Callable[[int, Any], None]] = {
             FreshnessRequest: self._requester.handle_request,
@@ -315,8 +319,9 @@ class Attempt:
             LateVoteNotice: late_delegates.handle_notice,
             PhoneAdmitRequest: self.cell_leader.handle_phone_request,
             PhoneUpload: self._handle_phone_upload,
-            RunningPhones: self._proposer.supervisor.running_phones.handle_report,
-            IdlePhones: self._proposer.changes.handle_idle_phones,
+            RunningPhones: report_routing.route_phones,
+            UploadingPhones: report_routing.route_phones,
+            IdlePhones: report_routing.route_phones,
             UploadRequest: cell_routing.handle_upload_request,
             StoreFragments: cell_routing.handle_fragments,
             ReceiptRequest: self.holder.handle_receipt_request,
@@ -342,7 +347,7 @@ class Attempt:
             RelayRequest: self.relay.handle_request,
             RelayChunk: self.relay.handle_chunk,
             RelayReply: self.relay.handle_reply,
-            AttendanceRequest: report_routing.handle_attendance_request,
+            AttendanceRequest: attendance.handle_request,
             AttendanceReply: self.attendance.handle_reply,
             VersionsRequest: self._proposer.handle_versions_request,
             VersionsReply: self.versions.handle_reply,

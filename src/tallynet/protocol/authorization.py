@@ -313,6 +313,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     gateway.SigningPhones: Sender.is_server,
     gateway.TunneledMessage: Sender.is_registered,
     gateway.RunningPhones: Sender.is_server,
+    gateway.RunningPhonesRequest: Sender.is_server,
+    gateway.UploadingPhones: Sender.is_server,
     gateway.IdlePhones: Sender.is_server,
     # The choice of a leader.
     election.PreVoteRequest: Sender.is_server,

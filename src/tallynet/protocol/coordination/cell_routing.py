@@ -12,6 +12,7 @@ from tallynet.protocol.messages.dispersal import (
     UploadRequest,
 )
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
@@ -79,17 +80,17 @@ class CellRouting:
     def handle_view(self, sender: int, view: CellView) -> None:
         if view.status is not None:
             self.round_status = view.status
-            self._handle_quorum_time(sender, view.status.progress.quorum_time)
+            self._handle_progress(sender, view.status.progress)
             self._voter.add_active_leader(sender, view.status)
         if view.absent is not None:
             self._set_absent_peers(sender, view.absent & self._cell.voters)
 
-    def _handle_quorum_time(self, leader: int, time: float | None) -> None:
-        """Store it, or correct it: both `leader` and the proposer may have missed the quorum."""
-        if time is None or not self._epoch.is_server(self._index):
+    def _handle_progress(self, leader: int, progress: Progress) -> None:
+        """Store or correct the quorum's time: `leader` and the proposer may both have missed it."""
+        if (time := progress.quorum_time) is None or not self._epoch.is_server(self._index):
             return
         supervisor = self._supervisor
-        supervisor.store_quorum_time(time)
+        supervisor.handle_progress(progress)
         if supervisor.quorum_time != time and leader != self._index:
             request = AdmitRequest(self._epoch.height, None, quorum_time=supervisor.quorum_time)
             self._outbox.send_message(leader, request)

@@ -1,13 +1,11 @@
 """Passes each message of the router's tree to the cell leader, a forwarder or the proposer."""
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.coordination.attendance import AttendanceResponder
 from tallynet.protocol.coordination.freshness_requester import FreshnessRequester
 from tallynet.protocol.coordination.peer_services import PeerServices
+from tallynet.protocol.messages.gateway import IdlePhones, RunningPhones, UploadingPhones
 from tallynet.protocol.messages.membership import ChangeRequest
-from tallynet.protocol.messages.monitoring import (
-    AttendanceReply,
-    AttendanceRequest,
-)
 from tallynet.protocol.messages.reports import (
     CellReport,
     CloseRequest,
@@ -31,9 +29,8 @@ class ReportRouting:
         change_forwarder: ChangeForwarder,
         proposer: Proposer,
         requester: FreshnessRequester,
+        attendance: AttendanceResponder,
     ) -> None:
-        self._outbox = services.environment.outbox
-        self._heartbeats = services.heartbeats
         self._detector = services.detector
         self._router = router
         self._cell_leader = cell_leader
@@ -41,10 +38,12 @@ class ReportRouting:
         self._change_forwarder = change_forwarder
         self._proposer = proposer
         self._requester = requester
+        self._attendance = attendance
 
     def route_report(self, sender: int, message: CellReport) -> None:
         report = self._router.receive_report(sender, message)
         if report.level == self._router.top_level:
+            self._attendance.record_report(report)
             self._proposer.handle_report(sender, report)
         else:
             self._report_forwarder.handle_report(report)
@@ -58,6 +57,7 @@ class ReportRouting:
     def route_close_request(self, sender: int, request: CloseRequest) -> None:
         self._router.check_address(request.level, request.cells)
         if request.level == 0:
+            self._proposer.supervisor.handle_progress(request.progress)
             self._cell_leader.handle_close_request(sender, request)
         else:
             self._report_forwarder.handle_close_request(sender, request)
@@ -85,11 +85,11 @@ class ReportRouting:
         else:
             self._report_forwarder.handle_refusal(refusal)
 
-    def handle_attendance_request(self, sender: int, request: AttendanceRequest) -> None:
+    def route_phones(
+        self, sender: int, report: RunningPhones | UploadingPhones | IdlePhones
+    ) -> None:
         self._proposer.election.redirect_peer(sender)
-        view = self._proposer.supervisor
-        unreachable = (
-            view.unreachable if view.is_voting else self._heartbeats.find_unreachable_peers()
-        )
-        reply = AttendanceReply(request.height, view.is_voting, view.admitted, unreachable)
-        self._outbox.send_message(sender, reply)
+        if isinstance(report, IdlePhones):
+            self._proposer.changes.handle_idle_phones(sender, report)
+        else:
+            self._proposer.supervisor.running_phones.handle_report(sender, report)

@@ -7,6 +7,7 @@ import itertools
 from dataclasses import dataclass
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.versions import VERSION_8
 
 # Noticing a failure may take this share of the time that a wait has already lasted.
 PING_BACKOFF_FRACTION = 1 / 30
@@ -114,14 +115,16 @@ class Timing:
         """A voter renews its lease so often that its leader never has to ping it."""
         return self.compute_ping_interval(lease_age_seconds) / 2
 
-    def compute_hold_duration(self, is_awaited: bool) -> float:
+    def compute_hold_duration(self, is_awaited: bool, cluster_version: int) -> float:
         """Return how long a gateway holds a phone's request. Its answer then acts as a ping.
 
-        The lease of a phone for which a round waits ends with the timeout of that ping.
+        Within its lease, a phone for which a round waits must miss that answer, which takes a
+        ping interval, and reach another gateway.
         """
-        if is_awaited:
-            return self.outage_timeout_seconds - self.ping_timeout_seconds
-        return self.demand_lease_seconds
+        if not is_awaited:
+            return self.demand_lease_seconds
+        seconds = self.outage_timeout_seconds - self.ping_timeout_seconds
+        return seconds - self.ping_interval_seconds if cluster_version >= VERSION_8 else seconds
 
     @property
     def initial_hedge_timeout_seconds(self) -> float:

@@ -94,6 +94,16 @@ class RunningPhones(AttemptMessage, tag=116):
     phones: PeerSet
 
 
+class RunningPhonesRequest(Message, tag=183):
+    """The sender proposes, and asks for the receiver's reports. It needs cluster version 8."""
+
+
+class UploadingPhones(AttemptMessage, tag=184):
+    """The `RunningPhones` whose votes the sender is receiving. It needs cluster version 8."""
+
+    phones: PeerSet
+
+
 class IdlePhones(AttemptMessage, tag=117):
     """The phones of which the sender has seen nothing in `expire_after_rounds` final rounds."""
 

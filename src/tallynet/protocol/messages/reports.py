@@ -19,7 +19,9 @@ class CellReport(AttemptMessage, tag=23):
 
     level: Natural = 0  # of the receiver, in each message of the tree
     cells: PeerSet = NO_PEERS  # a set of cell indices, as are `waiting_cells` and `blocked_cells`
-    is_voting: bool = False  # whether any peer is known to have a vote for this round
+    # Each report shows that the round has a vote. This also says that the leaders have recovered
+    # their logs, so that `admitted` is complete.
+    is_voting: bool = False
     admitted: PeerSet = NO_PEERS
     unreachable: PeerSet = NO_PEERS
     returned: PeerSet = NO_PEERS  # other voters that were unreachable a moment ago

@@ -12,6 +12,7 @@ import math
 from collections.abc import Sequence
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.absences import find_new_absences
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
@@ -31,10 +32,12 @@ class VoterLeases:
         self._timing = environment.identity.timing
         self._detector = detector
         self._history = history
+        self._first_height = history.height
         self._start_attempt()
 
     def _start_attempt(self) -> None:
         self._attempt = (self._history.epoch.round_number, self._history.epoch.attempt)
+        self._attempt_time = self._clock.now
         self._start_time = math.inf  # when a leader of the cell first requested leases
         self._due_times: dict[int, float] = {}  # by voter: of its next renewal
         self._renewing_voters: set[int] = set()
@@ -45,6 +48,18 @@ class VoterLeases:
     def handle_new_height(self) -> None:
         if self._attempt != (self._history.epoch.round_number, self._history.epoch.attempt):
             self._start_attempt()
+
+    @property
+    def has_restarted_at_height(self) -> bool:
+        """Whether a voter may have announced its return to an earlier process of this peer."""
+        return self._history.height == self._first_height
+
+    def was_connected(self, voter: int) -> bool:
+        """Return whether `voter` has had a connection to this process during the attempt."""
+        return self._detector.was_heard_since(voter, self._attempt_time)
+
+    def find_new_absences(self) -> PeerSet:
+        return find_new_absences(self._history)
 
     def get_start_time(self) -> float:
         """Return since when every running voter has a lease, or is about to check its leader."""

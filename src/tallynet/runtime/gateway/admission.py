@@ -21,6 +21,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from tallynet.protocol.environment.timing import DEFAULT_TIMING
 from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
+from tallynet.protocol.roles.gateway.presence import UPLOAD_NOTICE_ROUTE
 from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
 from tallynet.protocol.roles.gateway.routes import ROUTES
 from tallynet.runtime.fair_share import find_largest_client, get_address_group
@@ -163,7 +164,8 @@ class Admission:
         try:
             if (group := self._groups.get(request.connection_id)) is None:
                 raise RefusalError("timeout", "the connection has been closed")
-            if not (request.is_first and request.connection_id in self._prepaid_ids):
+            is_prepaid = request.is_first and request.connection_id in self._prepaid_ids
+            if not (is_prepaid or request.route == UPLOAD_NOTICE_ROUTE):
                 self._request_limiter.take_token(group, time.monotonic())
         except RefusalError as error:
             send_answer(error.answer)
@@ -230,8 +232,9 @@ class Admission:
             delay = max(answer.retry_after_seconds or 0, self._reserve_retry_delay())
             answer = answer._replace(retry_after_seconds=delay)
         channel.send_message(PhoneAnswer(request.request_id, answer), len(answer.body))
-        seconds = time.monotonic() - request.start_time
-        self.record_duration(request.route, answer.status_code, seconds)
+        if request.route != UPLOAD_NOTICE_ROUTE:
+            seconds = time.monotonic() - request.start_time
+            self.record_duration(request.route, answer.status_code, seconds)
 
     def _resume_listener(self, listener: socket.socket) -> None:
         if listener in self._listeners:

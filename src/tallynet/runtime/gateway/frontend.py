@@ -18,6 +18,7 @@ from typing import Protocol
 import httptools
 
 from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
+from tallynet.protocol.roles.gateway.presence import UPLOAD_NOTICE_ROUTE
 from tallynet.runtime.fair_share import Usage, select_evictions
 from tallynet.runtime.gateway.answer_cache import AnswerCache
 from tallynet.runtime.gateway.channel import ConnectionOrder, PhoneRequest
@@ -25,6 +26,9 @@ from tallynet.runtime.gateway.connections import TlsConnection
 from tallynet.runtime.gateway.tls import TlsAcceptor
 
 BODY_TIMEOUT_SECONDS = 30.0
+# When the peer first hears of a vote that is still arriving, and how often from then on.
+UPLOAD_NOTICE_DELAY_SECONDS, UPLOAD_NOTICE_INTERVAL_SECONDS = 1.0, 4.0
+UPLOAD_NOTICE_BYTES = 4_096  # of its body, which begins with the signed statement
 MAX_BUFFERED_BYTES = 128 * 2**20  # of all bodies that one worker is receiving
 MAX_ANSWER_BYTES = 128 * 2**20  # of all answers that one worker is sending
 EVICTED_FRACTION = 1 / 8  # of an exhausted budget, so that a scan of all connections is rare
@@ -97,6 +101,7 @@ class _Request:
     expects_continue: bool = False
     authorization: str = ""
     body: bytearray = field(default_factory=bytearray)
+    notice_time: float = math.inf  # the earliest for the next notice of a vote
     has_body: bool = False  # it is set when `body` is taken
     is_complete: bool = False
     refusal: Answer | None = None
@@ -162,6 +167,8 @@ class _HttpConnection:
             url = httptools.parse_url(request.target)
         path = urllib.parse.unquote(url.path or b"/") if url else ""
         request.route = f"{parser.get_method().decode()} {path}"
+        if request.route == "PUT /v1/vote":
+            request.notice_time = request.start_time + UPLOAD_NOTICE_DELAY_SECONDS
         request.query = (url and url.query) or b""
         request.is_last = not parser.should_keep_alive() or parser.get_http_version() != "1.1"
         if delay := self._order.retry_after_seconds:
@@ -226,6 +233,7 @@ class _HttpConnection:
         else:
             if request and request.route:
                 self._tls.start_timeout(BODY_TIMEOUT_SECONDS, self._handle_body_timeout)
+                self._report_upload(request)
             else:
                 self._tls.start_idle_timeout()
             return False
@@ -242,6 +250,17 @@ class _HttpConnection:
         self._check_head_size(self._head_bytes)  # the parser buffers an incomplete header
         if self.body_bytes:
             self._frontend.evict_uploads()
+
+    def _report_upload(self, request: _Request) -> None:
+        """Call it when bytes have arrived, so that a round waits only for an advancing upload."""
+        if (now := time.monotonic()) < request.notice_time or not request.body:
+            return
+        request.notice_time = now + UPLOAD_NOTICE_INTERVAL_SECONDS
+        request_id, prefix = next(self._frontend.request_ids), request.body[:UPLOAD_NOTICE_BYTES]
+        fields = (request_id, self._order.connection_id, now, UPLOAD_NOTICE_ROUTE)
+        with contextlib.suppress(RefusalError):  # the peer is overloaded
+            notice = PhoneRequest(*fields, {}, bytes(prefix), is_first=False)
+            self._frontend.listener.submit_request(notice, lambda _: None)
 
     def _handle_body_timeout(self) -> None:
         message = f"the body is incomplete after {BODY_TIMEOUT_SECONDS:g} s"

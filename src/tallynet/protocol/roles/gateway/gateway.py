@@ -17,6 +17,7 @@ from tallynet.protocol.messages.gateway import (
     PhoneUploadRequest,
     PhoneVectorReply,
     PhoneVectorRequest,
+    RunningPhonesRequest,
     SignatureReply,
     SignatureRequest,
     SigningPhones,
@@ -31,7 +32,7 @@ from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.collector import CertificateCollector
 from tallynet.protocol.roles.gateway.evidence import Evidence
 from tallynet.protocol.roles.gateway.phone_votes import PhoneVotes
-from tallynet.protocol.roles.gateway.presence import PhonePresence
+from tallynet.protocol.roles.gateway.presence import UPLOAD_NOTICE_ROUTE, PhonePresence
 from tallynet.protocol.roles.gateway.read_access import ReadAccess
 from tallynet.protocol.roles.gateway.results import Results
 from tallynet.protocol.roles.gateway.routes import Routes
@@ -57,6 +58,7 @@ def build_plain_handlers(
         SignatureReply,
         PhoneVectorReply,
         SigningPhones,
+        RunningPhonesRequest,
     )
     return {
         **dict.fromkeys(ignored_types, lambda *_: None),
@@ -167,6 +169,7 @@ class Gateway:
                 answer_vector_request, environment, history, height_states, votes.is_pending
             ),
             PhoneVectorReply: self._handle_vector_reply,
+            RunningPhonesRequest: presence.handle_request,
             SigningPhones: self.access.handle_report,
             TunneledMessage: partial(tunnel.handle_message, self._dispatch_content),
         }
@@ -184,6 +187,9 @@ class Gateway:
         self._unanswered[request_id := next(self._request_ids)] = send_answer
         if self._is_write_stalled():
             self.refuse_requests()
+        elif route == UPLOAD_NOTICE_ROUTE:
+            self._presence.handle_upload_notice(body)
+            self._send_answer(request_id, Answer(202, b""))
         else:
             self.routes.handle_request(route, query, body, partial(self._send_answer, request_id))
 

@@ -1,5 +1,6 @@
 """Holds the requests of running phones until the status changes, and tells the proposer of them."""
 
+import contextlib
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -8,20 +9,27 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.messages.gateway import RunningPhones
+from tallynet.protocol.messages.gateway import RunningPhones, RunningPhonesRequest, UploadingPhones
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
+from tallynet.protocol.roles.gateway.answers import RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.proposer_reports import ProposerReporter
-from tallynet.voter_protocol.bodies import Status
-from tallynet.voter_protocol.statements import Presence
+from tallynet.protocol.versions import VERSION_8
+from tallynet.voter_protocol.bodies import Status, decode_body, require_section
+from tallynet.voter_protocol.fields import FormatError
+from tallynet.voter_protocol.statements import Presence, Vote
 
 REPORT_INTERVAL_SECONDS = 0.2  # the least between two changes
+# From a worker, with the first bytes of an incomplete `PUT /v1/vote`. No HTTP request has it.
+UPLOAD_NOTICE_ROUTE = "upload notice"
 
 
 class _Phone(NamedTuple):
     voted_round: int
-    deadline: float  # of the held request or, without one, of the lease
-    send_status: Callable[[], None] | None = None
+    expiry: float  # of the lease
+    send_status: Callable[[], None] | None = None  # of the held request
+    answer_time: float = math.inf  # of that request
+    upload_expiry: float = -math.inf
 
 
 class PhonePresence:
@@ -39,10 +47,11 @@ class PhonePresence:
         self._view = view
         self._is_ready = is_ready
         self._reporter = ProposerReporter(environment, detector, history, RunningPhones)
+        self._upload_reporter = ProposerReporter(environment, detector, history, UploadingPhones)
         self._phones: dict[int, _Phone] = {}
         self._seen: tuple[Status, int] | None = None  # by the held requests, with the list
         self._scan_time = math.inf  # the earliest for a change of `_awaited`, but for the status
-        self._awaited = NO_PEERS
+        self._awaited = self._uploading = NO_PEERS
         # After a restart, any phone may be running, and may be looking for a gateway.
         self._restart_deadline = math.inf if history.height > BOOTSTRAP_HEIGHT else -math.inf
 
@@ -53,13 +62,42 @@ class PhonePresence:
         if (old := self._phones.get(voter)) is not None and old.send_status is not None:
             old.send_status()
         is_awaited = presence.voted_round <= status.last_decided_round == status.last_final_round
-        seconds = self._timing.compute_hold_duration(is_awaited)
-        deadline = now + (self._timing.ping_timeout_seconds if send_status is None else seconds)
-        self._phones[voter] = _Phone(presence.voted_round, deadline, send_status)
+        version = self._history.epoch.settings.cluster_version
+        seconds = self._timing.compute_hold_duration(is_awaited, version)
+        self._phones[voter] = _Phone(
+            presence.voted_round,
+            now + self._timing.outage_timeout_seconds,
+            send_status,
+            math.inf if send_status is None else now + seconds,
+            -math.inf if old is None else old.upload_expiry,
+        )
         self._seen = (status, self._view.server_list.sequence)
-        if not self._awaited:
-            self._scan_phones(has_changed=False)
+        if is_awaited and not self._awaited:  # the round could close before the next scan
+            self._awaited = PeerSet.from_indices([voter])
         self._scan_time = min(self._scan_time, now + REPORT_INTERVAL_SECONDS)
+        self.check_timeouts()
+
+    def handle_upload_notice(self, prefix: bytes) -> None:
+        """An invalid vote is refused once its request is complete."""
+        with contextlib.suppress(FormatError, RefusalError):
+            signed = require_section(decode_body(prefix, is_interrupted=True).signed, "signed")
+            vote = Vote.decode_record(signed.statement)
+            if vote.voter in self._phones and vote.round_number == self._history.epoch.round_number:
+                self.record_upload(self._view.verify_request(signed, Vote).voter)
+
+    def record_upload(self, voter: int) -> None:
+        """A vote of `voter` is arriving. On a thin link, that delays its presence requests."""
+        if (phone := self._phones.get(voter)) is None:
+            return
+        now = self._clock.now
+        expiry = now + self._timing.outage_timeout_seconds
+        self._phones[voter] = phone._replace(expiry=expiry, upload_expiry=expiry)
+        self._scan_time = min(self._scan_time, now + REPORT_INTERVAL_SECONDS)
+        self._clock.schedule_check(self._scan_time)
+
+    def handle_request(self, sender: int, _: RunningPhonesRequest) -> None:
+        self._reporter.add_requester(sender)
+        self._upload_reporter.add_requester(sender)
         self.check_timeouts()
 
     def check_timeouts(self) -> None:
@@ -70,34 +108,40 @@ class PhonePresence:
             )
             if self._clock.check_deadline(self._scan_time) or seen != self._seen:
                 self._scan_phones(has_changed=seen != self._seen)
-        phones = self._awaited
+        epoch, phones, is_required = self._history.epoch, self._awaited, False
+        has_version_8 = epoch.settings.cluster_version >= VERSION_8
         if self._is_ready():
             deadline = self._clock.now + self._timing.outage_timeout_seconds
             self._restart_deadline = min(self._restart_deadline, deadline)
-            if (registered := self._history.epoch.registry.phones) and (
-                not self._clock.check_deadline(self._restart_deadline)
-            ):
-                phones = registered
-        self._reporter.report_phones(
-            phones, REPORT_INTERVAL_SECONDS, self._timing.outage_timeout_seconds / 2.5
-        )
+            if registered := epoch.registry.phones:
+                is_required = has_version_8
+                if not self._clock.check_deadline(self._restart_deadline):
+                    phones = registered
+        intervals = (REPORT_INTERVAL_SECONDS, self._timing.ping_timeout_seconds)
+        self._reporter.report_phones(phones, *intervals, is_required)
+        if has_version_8:
+            self._upload_reporter.report_phones(self._uploading, *intervals)
 
     def _scan_phones(self, has_changed: bool) -> None:
         now, open_round = self._clock.now, self._history.epoch.round_number
         for voter, phone in list(self._phones.items()):
-            if phone.send_status is not None and (has_changed or now >= phone.deadline):
+            if phone.send_status is not None and (has_changed or now >= phone.answer_time):
                 phone.send_status()
+                expiry = max(phone.expiry, now + self._timing.ping_timeout_seconds)
                 self._phones[voter] = _Phone(
-                    phone.voted_round, now + self._timing.ping_timeout_seconds
+                    phone.voted_round, expiry, upload_expiry=phone.upload_expiry
                 )
-            elif now >= phone.deadline:
+            elif phone.send_status is None and now >= phone.expiry:
                 del self._phones[voter]
-        is_open = self._view.get_status().last_final_round + 1 == open_round
-        self._awaited = PeerSet.from_indices(
-            voter
-            for voter, phone in self._phones.items()
-            if is_open and phone.voted_round < open_round
+        # The proposer needs them as soon as the round opens, which it may learn before this peer.
+        awaited = {v: phone for v, phone in self._phones.items() if phone.voted_round < open_round}
+        self._awaited = PeerSet.from_indices(awaited)
+        self._uploading = PeerSet.from_indices(
+            voter for voter, phone in awaited.items() if now < phone.upload_expiry
         )
-        deadline = min((phone.deadline for phone in self._phones.values()), default=math.inf)
+        deadline = min(
+            (p.expiry if p.send_status is None else p.answer_time for p in self._phones.values()),
+            default=math.inf,
+        )
         self._scan_time = max(deadline, now + REPORT_INTERVAL_SECONDS)
         self._clock.schedule_check(self._scan_time)

@@ -477,7 +477,10 @@ class CellLeader:
         pending = self._list_pending_voters()
         missing = (self._presence.acceptors & self._unlisted) - proposed.voters
         missing -= PeerSet.from_indices(batch)
-        is_close = is_complete or self._closing.should_close(missing, pending, self._voting_time)
+        is_successor = self._log.has_adopted_log or not self._is_first_candidate
+        is_close = is_complete or self._closing.should_close(
+            missing, pending, self._voting_time, is_successor
+        )
         if is_close or (batch and (is_due or not pending)):
             if is_close and not is_complete:
                 self._outbox.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
@@ -521,6 +524,8 @@ class CellLeader:
         unreachable = self._presence.report_unreachable_voters()
         # Announced votes are not waited for here: a draining cell waits for them by itself.
         missing = NO_PEERS if is_closed else self._find_unannounced_voters()
+        if is_closed and self._closing.stage is ClosingStage.OPEN:  # perhaps for a checkpoint
+            missing = self._unlisted - admitted
         is_waiting = self._presence.is_vote_expected(missing, self._voting_time)
         cells = PeerSet.from_indices([index := self._cell.index])
         is_blocked = self._is_blocked
@@ -531,7 +536,7 @@ class CellLeader:
             height,
             level=1,
             cells=cells,
-            is_voting=self._is_voting,
+            is_voting=self._is_voting and (is_closed or self._log.is_recovered),
             admitted=admitted,
             unreachable=unreachable,
             returned=self._presence.find_returned_voters(self._timing.max_retry_delay_seconds),

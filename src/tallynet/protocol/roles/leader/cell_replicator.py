@@ -61,6 +61,7 @@ class CellReplicator:
         # within a few round trips. See journal/decisions/scale-real.md.
         self._ballots = Ballots(environment, random, lambda: detector.hedge_timeout_seconds)
         self._applied_length = 0
+        self._adopted_length = 0
         self.has_adopted_log = False
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
         self._sent: dict[int, tuple[int, int]] = {}  # by holder: its session, and the log length
@@ -75,6 +76,11 @@ class CellReplicator:
     @property
     def is_preparing(self) -> bool:
         return self._leader is not None and self.proposed is None and not self.is_blocked
+
+    @property
+    def is_recovered(self) -> bool:
+        """Whether `committed` has every vote that an earlier ballot has committed."""
+        return self.proposed is not None and self._applied_length >= self._adopted_length
 
     def read_accepted_admissions(self) -> Admissions:
         """Return the admissions in this peer's own log, which phase 1 will probably adopt."""
@@ -186,6 +192,7 @@ class CellReplicator:
         if leader.is_prepared and self.proposed is None:
             self._election.handle_quorum(leader.ballot)
             self.proposed, self.has_adopted_log = CellState(leader.entries), bool(leader.entries)
+            self._adopted_length = len(leader.entries)
             if leader.entries:
                 self._outbox.count_mark(Mark.CELL_LOG_ADOPTED)
                 length = len(leader.entries)

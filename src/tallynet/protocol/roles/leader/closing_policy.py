@@ -37,10 +37,20 @@ class ClosingPolicy:
             self._timely_voters = {*self._tracker.announced}
             self._upload_deadline = self._clock.now + self._timing.failover_timeout_seconds
 
-    def should_close(self, missing: PeerSet, pending: list[int], voting_time: float) -> bool:
-        """The voters `missing` would be left out. Those that are `pending` are being dispersed."""
+    def should_close(
+        self, missing: PeerSet, pending: list[int], voting_time: float, is_successor: bool
+    ) -> bool:
+        """The voters `missing` would be left out. Those that are `pending` are being dispersed.
+
+        `is_successor`: timely votes may have been announced only to an earlier leader.
+        """
         if self.stage is ClosingStage.OPEN:
             return False
+        is_new = is_successor and self._presence.is_takeover_recent
+        if self.stage is ClosingStage.FORCED and is_new:
+            self._timely_voters.update(pending)
+            if self._presence.is_vote_expected(missing, voting_time):
+                return False
         if self._clock.now < self._upload_deadline and self._timely_voters.intersection(pending):
             return False
         if self.stage is ClosingStage.DRAINING:

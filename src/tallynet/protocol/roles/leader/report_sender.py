@@ -52,7 +52,7 @@ class ReportSender:
         if is_changed:
             self._report_time = self._clock.now
         # The round waits for the proposer from the last vote until its proposal arrives.
-        is_awaited = report.is_voting and not (report.waiting_cells or self._has_proposal())
+        is_awaited = not (report.waiting_cells or self._has_proposal())
         is_probed = is_awaited or (self._detector.has_outage and not self._has_proposal())
         wait_start = self._report_time if is_probed else None
         blocked = self._list_blocked_proposers(report)

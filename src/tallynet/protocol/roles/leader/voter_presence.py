@@ -57,12 +57,20 @@ class VoterPresence:
         # A phone is not watched. Its gateway tells the proposer whether it is running.
         self.acceptors = cell.voters & epoch.registry.acceptors
         self._unlisted = cell.voters & epoch.layout.absent  # by the last decision
+        self._new_absences = cell.voters & leases.find_new_absences()
+        self._is_connected_leader = self._index in self._connected_leaders  # from the start
         self._shared = self._unlisted
         self._views: dict[int, tuple[PeerSet, int]] = {}  # by peer: as sent, and the session
 
     @property
     def has_view_changed(self) -> bool:
         return self._find_absent_voters() != self._shared
+
+    @property
+    def is_takeover_recent(self) -> bool:
+        """Whether a voter that has addressed an earlier leader may not have found this one yet."""
+        seconds = min(self._settings.straggler_timeout_seconds, self._timing.outage_timeout_seconds)
+        return self._clock.now < self._lead_time + seconds
 
     def handle_view(self, sender: int, absent: PeerSet) -> None:
         """Only a connected leader can have told every voter whom to dial next."""
@@ -143,21 +151,29 @@ class VoterPresence:
             return True
         if any(map(self._may_reconnect, missing)) or any(map(detector.is_impaired, missing)):
             return True
-        # A voter that the last decision lists as unreachable pings the leader when it returns.
-        missing -= self._unlisted
+        if self._clock.now < self._start_time + self._redial_seconds and not all(
+            members[voter].is_dialable or self._leases.was_connected(voter)
+            for voter in missing & self._new_absences
+        ):
+            return True
+        # A voter that the last decision lists as unreachable pings the leaders when it returns.
+        listed = missing - self._unlisted
+        is_informed = self._is_connected_leader and not self._leases.has_restarted_at_height
+        was_heard = detector.was_heard if is_informed else self._leases.was_connected
         # Failing to reach an outbound-only voter proves nothing before it has dialled this process.
         dial_deadline = self._dial_deadline
         if self._is_restarted:  # a voter checks its old connection only once it hears of a vote
             start_time = min(voting_time, self._leases.get_start_time())
             dial_deadline = max(dial_deadline, start_time + self._redial_seconds)
         if self._clock.now < dial_deadline and not all(
-            members[voter].is_dialable or detector.was_heard(voter) for voter in missing
+            members[voter].is_dialable or was_heard(voter)
+            for voter in (listed if is_informed else missing)
         ):
             return True
         # A suspicion from before the voting may be stale, unless a failed dial confirms it.
         return self._clock.now < voting_time + self._timing.close_delay_seconds and not all(
             members[voter].is_dialable and detector.has_failed_since(voter, voting_time)
-            for voter in missing
+            for voter in listed
         )
 
     def _is_absent(self, voter: int) -> bool:

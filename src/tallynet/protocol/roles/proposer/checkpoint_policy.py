@@ -1,7 +1,7 @@
 """Decides when the cells close for a `Checkpoint`, which gives the attempt a new height.
 
-A round that has enough votes gets no checkpoint for a change: its `Final` applies that. So changes
-can delay a round only while it waits for votes anyway. See journal/decisions/ledger.md.
+A round that is ending gets no checkpoint for a change: its `Final` applies that. So changes can
+delay a round only while it waits for votes anyway. See journal/decisions/ledger.md.
 """
 
 from tallynet.consensus.peer_set import NO_PEERS
@@ -112,12 +112,12 @@ class CheckpointPolicy:
         if self._clock.now < self._start_time + self._timing.checkpoint_delay_seconds:
             return False
         is_full = supervisor.height_vote_count >= MAX_CELL_VOTE_COUNT * len(epoch.layout.cells)
-        return is_full and not supervisor.has_enough_votes
+        return is_full and not supervisor.is_ending
 
     def _has_waiting_phones(self) -> bool:
         """A checkpoint delays the votes in transit, so one that follows votes is spaced."""
         supervisor, timing = self._supervisor, self._timing
-        if not self._changes.has_many_phones or supervisor.has_enough_votes:
+        if not self._changes.has_many_phones or supervisor.is_ending:
             return False
         seconds = timing.abort_timeout_seconds if supervisor.report.admitted else 0
         return self._clock.check_deadline(self._start_time + seconds)
@@ -125,7 +125,7 @@ class CheckpointPolicy:
     def _find_cause(self, fleet: FleetState) -> Mark | None:
         supervisor = self._supervisor
         is_early = self._epoch.height - self._epoch.round_height < MAX_EARLY_RENEWAL_HEIGHT_COUNT
-        is_ending = supervisor.has_enough_votes and not supervisor.awaits_storage
+        is_ending = supervisor.is_ending and not supervisor.awaits_storage
         if self._prover.is_renewing and not (is_ending and (supervisor.is_closing or not is_early)):
             return Mark.CHECKPOINT_FOR_RENEWAL
         if is_ending or supervisor.has_all_announcements:

@@ -85,7 +85,7 @@ class Proposer:
         self._settings = height_state.epoch.settings
         self._timing = environment.identity.timing
         self.supervisor = Supervisor(
-            environment, detector, disk, height_state, router, tally_timeout_seconds
+            environment, detector, disk, history, height_state, router, tally_timeout_seconds
         )
         self._epoch = height_state.epoch
         self._acceptor = acceptor
@@ -176,7 +176,7 @@ class Proposer:
         if not report.is_answer:
             self._take_role(sender)
             self._refuse_if_blocked(sender, report.cells)
-        if report.is_voting and report.cells - report.waiting_cells:
+        if report.cells - report.waiting_cells:
             self._clock.schedule_check(self._clock.now)
 
     def handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:

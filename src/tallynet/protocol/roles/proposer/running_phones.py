@@ -1,28 +1,82 @@
-"""The phones for whose votes the round waits, because gateways report that they are running."""
+"""The phones for whose votes the round waits, because gateways report that they are running.
+
+A gateway that has not reported at this height may have such phones. So the round waits for its
+report, or until its phones have had time to turn to another gateway.
+"""
+
+import math
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.chain.absences import find_new_absences
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.messages.gateway import RunningPhones
+from tallynet.protocol.environment.request import PendingRequest
+from tallynet.protocol.messages.gateway import RunningPhones, RunningPhonesRequest, UploadingPhones
+from tallynet.protocol.versions import VERSION_8
 
 
 class RunningPhoneReports:
-    def __init__(self, environment: Environment, epoch: Epoch) -> None:
+    def __init__(self, environment: Environment, detector: FailureDetector, history: History):
         self._clock = environment.clock
+        self._outbox = environment.outbox
         self._timing = environment.identity.timing
+        self._detector = detector
+        self._epoch = epoch = history.epoch
         self._phones = epoch.registry.phones
-        self._reports: dict[int, tuple[PeerSet, float]] = {}  # by gateway, with its expiry
+        self._gateways = NO_PEERS  # those that answer a request
+        if self._phones and epoch.settings.cluster_version >= VERSION_8:
+            self._gateways = history.keyring.listed_servers & epoch.registry.servers
+        self._absent = epoch.layout.absent - find_new_absences(history)
+        self._running: dict[int, tuple[PeerSet, float]] = {}  # by gateway, with its expiry
+        self._uploading: dict[int, tuple[PeerSet, float]] = {}
+        self._request = PendingRequest(detector)
+        self._check_time = -math.inf
+        self._report_deadline = math.inf
 
-    def handle_report(self, sender: int, report: RunningPhones) -> None:
-        self._reports[sender] = (
-            report.phones,
-            self._clock.now + self._timing.outage_timeout_seconds,
-        )
+    def handle_report(self, sender: int, report: RunningPhones | UploadingPhones) -> None:
+        """A gateway can grant a lease, and fail just before it would repeat its report."""
+        timing = self._timing
+        expiry = self._clock.now + timing.ping_timeout_seconds + timing.outage_timeout_seconds
+        reports = self._running if isinstance(report, RunningPhones) else self._uploading
+        reports[sender] = (report.phones, expiry)
         self._clock.schedule_check(self._clock.now)
 
+    def request_reports(self) -> None:
+        """Call it on every check while this peer proposes, and the round has a vote."""
+        now, timing = self._clock.now, self._timing
+        if now > self._check_time + timing.ping_timeout_seconds:  # after a takeover or a pause
+            self._report_deadline = now + timing.outage_timeout_seconds
+        self._check_time = now
+        for gateway in self._gateways:
+            if self._detector.watch_peer(gateway) and self._request.is_due(gateway, gateway):
+                self._outbox.send_message(gateway, RunningPhonesRequest(self._epoch.height))
+
+    def find_unreported_gateways(self, admitted: PeerSet) -> PeerSet:
+        """Return those whose reports are still awaited."""
+        gateways = PeerSet.from_indices(filter(self._lacks_report, self._gateways))
+        if not gateways or self._phones <= admitted:
+            return NO_PEERS
+        return NO_PEERS if self._clock.check_deadline(self._report_deadline) else gateways
+
     def find_missing_phones(self, admitted: PeerSet) -> PeerSet:
-        running = NO_PEERS
-        for phones, expiry in self._reports.values():
-            if not self._clock.check_deadline(expiry):
-                running |= phones
-        return running and (running & self._phones) - admitted
+        return self._collect_phones(self._running, admitted)
+
+    def find_uploading_phones(self, admitted: PeerSet) -> PeerSet:
+        return self._collect_phones(self._uploading, admitted)
+
+    def _lacks_report(self, gateway: int) -> bool:
+        if (report := self._running.get(gateway)) is None:
+            return gateway not in self._absent
+        phones, expiry = report  # an empty report is not repeated
+        is_expired = bool(phones) and self._clock.now >= expiry
+        return is_expired and gateway not in self._detector.suspected
+
+    def _collect_phones(
+        self, reports: dict[int, tuple[PeerSet, float]], admitted: PeerSet
+    ) -> PeerSet:
+        reported = NO_PEERS
+        for phones, expiry in reports.values():
+            if phones and not self._clock.check_deadline(expiry):
+                reported |= phones
+        return reported and (reported & self._phones) - admitted

@@ -6,6 +6,7 @@ import math
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -17,12 +18,14 @@ from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import combine_checksums
 from tallynet.protocol.records.decision import Abort, AbortCause, Checkpoint, Final
+from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.uplinks import Uplinks
 from tallynet.protocol.records.vote_counter import VoteCounter
 from tallynet.protocol.roles.proposer.blocked_leaders import BlockedLeaders
 from tallynet.protocol.roles.proposer.loss_reports import LossKind, LossReports
 from tallynet.protocol.roles.proposer.participation_target import ParticipationTarget
 from tallynet.protocol.roles.proposer.running_phones import RunningPhoneReports
+from tallynet.protocol.roles.proposer.straggler_timer import StragglerTimer
 from tallynet.protocol.roles.proposer.tally_timeout import describe_tally_timeout
 from tallynet.protocol.services.routing.cell_reports import merge_reports
 from tallynet.protocol.services.routing.router import Router
@@ -50,6 +53,7 @@ class Supervisor:
         environment: Environment,
         detector: FailureDetector,
         disk: Disk,
+        history: History,
         height_state: HeightState,
         router: Router,
         tally_timeout_seconds: float,
@@ -65,16 +69,16 @@ class Supervisor:
         self._height_state = height_state
         self._router = router
         self._tally_timeout_seconds = tally_timeout_seconds
-        self._detector = detector
         self.report = CellReport(self._epoch.height)  # all that have arrived, merged
         self.counter = VoteCounter(registry, self._settings, self._epoch.ledger.voters)
         self.height_vote_count = 0  # of `report.admitted`
         self.phase = Phase.IDLE
         self._checkpoint_time = math.inf  # since when the cells are closing for one
         self._adoption_deadline = -math.inf  # for the decision of the proposer that has closed them
-        self._early_close_time = math.inf  # since when a cell is closed without enough votes
+        self._early_close_time = math.inf  # since when a cell is closed although the round waits
         self.start_times = dict.fromkeys(Phase, math.inf)
-        self.running_phones = RunningPhoneReports(environment, self._epoch)
+        self.running_phones = RunningPhoneReports(environment, detector, history)
+        self._stragglers = StragglerTimer(environment, detector, self._epoch)
         self.losses = LossReports(environment, self._epoch)
         self.blocked_leaders = BlockedLeaders(environment, detector, self._epoch)
 
@@ -110,6 +114,13 @@ class Supervisor:
         return self.phase >= Phase.AWAITING_STRAGGLERS
 
     @property
+    def is_ending(self) -> bool:
+        """Whether the round is expected to close before a checkpoint would be of use."""
+        if self.phase is Phase.AWAITING_STRAGGLERS:
+            return not self._stragglers.is_long_wait
+        return self.is_closing
+
+    @property
     def is_closing(self) -> bool:
         return self.phase >= Phase.DRAINING
 
@@ -117,7 +128,7 @@ class Supervisor:
     def is_urgent(self) -> bool:
         """Whether the round is about to end, or waits for a heal. Maintenance then yields."""
         is_unstable = self.is_voting and not self.is_quorum_stable
-        return is_unstable or self.has_all_announcements or self.has_enough_votes
+        return is_unstable or self.has_all_announcements or self.is_ending
 
     @property
     def has_all_announcements(self) -> bool:
@@ -176,8 +187,6 @@ class Supervisor:
     @property
     def quorum_age_seconds(self) -> float:
         seconds = self._clock.now - self.start_times[Phase.AWAITING_TARGET]
-        if (time := self._epoch.earlier_quorum_time) is not None:
-            seconds = max(seconds, self._clock.read_unix_time() - time)
         return max(seconds, self.target.quorum_age_seconds)
 
     @property
@@ -209,8 +218,7 @@ class Supervisor:
         self.report = merge_reports(self._epoch.layout, self.report, report)
         self.blocked_leaders.add_report(report)
         self.store_quorum_time(report.quorum_time)
-        if report.is_voting or report.closed_set_checksums:
-            self._enter_phase(Phase.VOTING)
+        self._enter_phase(Phase.VOTING)
         if report.is_checkpoint and not self.is_checkpointing:
             # Another proposer may be about to abort, for a cause that this one cannot observe.
             self._adoption_deadline = self._clock.now + self._timing.abort_timeout_seconds
@@ -233,6 +241,13 @@ class Supervisor:
         """Note what a proposer has announced, since this peer may succeed it or inform the next."""
         self.target.store_quorum_time(time)
 
+    def handle_progress(self, progress: Progress) -> None:
+        """After an abort, `quorum_time` no longer shows that the cohorts have their minimums."""
+        self.store_quorum_time(progress.quorum_time)
+        has_quorum = progress.quorum_time is not None and self._epoch.attempt == 1
+        if has_quorum and progress.vote_count >= self.target.vote_count:
+            self._stragglers.record_announcement()
+
     def handle_unreachable_cells(self, cells: PeerSet) -> None:
         """Take `cells` as blocked until their next report."""
         report, voters = self.report, Subset.from_cells(self._epoch.layout, cells).build_set()
@@ -245,7 +260,10 @@ class Supervisor:
     def check_timeouts(self) -> None:
         if not self.is_voting:
             return
+        self.running_phones.request_reports()
         self._check_closing()
+        if self.is_closing and self.phase < Phase.TALLYING and not self.find_open_cells():
+            self._handle_last_close()
         self._check_early_close()
 
     def build_checkpoint(self, returned_servers: PeerSet) -> Checkpoint | None:
@@ -254,12 +272,10 @@ class Supervisor:
             return None
         if not self._clock.check_deadline(self._adoption_deadline):
             return None
-        start_time = self.start_times[Phase.AWAITING_STRAGGLERS]
-        seconds = self._epoch.earlier_straggler_seconds + max(0.0, self._clock.now - start_time)
         return Checkpoint(
             self.build_batch(),
             returned_servers=returned_servers,
-            straggler_age_ms=round(1000 * seconds),
+            straggler_age_ms=round(1000 * self._stragglers.age_seconds),
         )
 
     def build_final(self) -> tuple[Final, bytes] | None:
@@ -333,6 +349,8 @@ class Supervisor:
         while self.phase < phase:
             self.phase = Phase(self.phase + 1)
             self.start_times[self.phase] = self._clock.now
+            if self.phase is Phase.AWAITING_STRAGGLERS:
+                self._stragglers.start_wait()
 
     def find_open_cells(self) -> PeerSet:
         return self._router.all_cells - PeerSet.from_indices(self.report.closed_set_checksums)
@@ -341,24 +359,32 @@ class Supervisor:
         """Cells that have closed for a checkpoint may have turned voters away."""
         if self._epoch.registry.indices <= self.admitted:
             self._checkpoint_time = math.inf
-        if not self.is_checkpointing and self._check_votes():
-            self._enter_phase(Phase.TALLYING)
-        else:
+        if self.is_checkpointing or not self._check_votes():
             self._adopt_checkpoint()
+        elif self.is_closing or not self._is_vote_expected():
+            self._enter_phase(Phase.TALLYING)
 
     def _check_early_close(self) -> None:
         """Finish a checkpoint that its proposer and its cells' leaders have all forgotten.
 
         After a takeover, the reports can lack votes for a while, so this waits.
         """
-        if self.has_enough_votes or not self.report.closed_set_checksums:
-            return
-        cells = PeerSet.from_indices(self.report.closed_set_checksums)
-        if self._epoch.layout.placement.collect_voters(cells) <= self.admitted:
+        if not self._has_closed_early():
             return
         self._early_close_time = min(self._early_close_time, self._clock.now)
         if self._clock.check_deadline(self._early_close_time + self._timing.abort_timeout_seconds):
             self._adopt_checkpoint()
+
+    def _has_closed_early(self) -> bool:
+        """Return whether a closed cell lacks a vote for which the round is still waiting."""
+        cells = PeerSet.from_indices(self.report.closed_set_checksums)
+        if self.is_closing or not cells:
+            return False
+        voters = self._epoch.layout.placement.collect_voters(cells) - self.admitted
+        if not (voters and self.has_enough_votes):
+            return bool(voters)
+        phones = self.running_phones.find_missing_phones(self.admitted)
+        return bool(cells & self.report.waiting_cells or voters & phones)
 
     def _adopt_checkpoint(self) -> None:
         if not self.is_checkpointing and self.phase < Phase.TALLYING:
@@ -370,22 +396,40 @@ class Supervisor:
         if self.find_shortfall():
             return False
         self._enter_phase(Phase.AWAITING_TARGET)
+        self.target.record_quorum()
         return self.has_enough_votes or self.target.check_target(self.vote_count)
 
     def _check_closing(self) -> None:
         if self.phase >= Phase.FORCED or self.is_checkpointing or not self._check_votes():
             return
-        report = self.report
-        is_waiting = report.waiting_cells or report.cells != self._router.all_cells
-        is_waiting = is_waiting or self.running_phones.find_missing_phones(self.admitted)
-        self._enter_phase(Phase.AWAITING_STRAGGLERS if is_waiting else Phase.DRAINING)
-        start_time = self.start_times[Phase.AWAITING_STRAGGLERS]
-        start_time -= self._epoch.earlier_straggler_seconds
-        # During an overload, a voter notices a broken connection that much later.
-        start_time += self._detector.delays.compute_detection_delay()
-        if self._clock.check_deadline(start_time + self._settings.straggler_timeout_seconds):
+        self._enter_phase(Phase.AWAITING_STRAGGLERS if self._is_vote_expected() else Phase.DRAINING)
+        if self._clock.check_deadline(self._compute_deadline()) and not self._has_closed_early():
             self._outbox.count_mark(Mark.STRAGGLER_TIMEOUT_EXPIRED)
             self._enter_phase(Phase.FORCED)
+
+    def _is_vote_expected(self) -> bool:
+        """A cell or a gateway that has not reported may have a running voter."""
+        report, phones, admitted = self.report, self.running_phones, self.admitted
+        if self._epoch.registry.indices <= admitted:
+            return False
+        return bool(
+            report.waiting_cells
+            or report.cells != self._router.all_cells
+            or phones.find_missing_phones(admitted)
+            or phones.find_unreported_gateways(admitted)
+        )
+
+    def _compute_deadline(self) -> float:
+        """A phone announces its vote to no cell before the upload is complete."""
+        deadline, phones = self._stragglers.deadline, self.running_phones
+        if self._clock.now < deadline or self.is_closing:
+            return deadline
+        if phones.find_uploading_phones(self.admitted):
+            return deadline + self._timing.failover_timeout_seconds
+        if phones.find_missing_phones(self.admitted):  # an upload's first report may be in transit
+            seconds = self._timing.ping_interval_seconds
+            return deadline + min(seconds, self._settings.straggler_timeout_seconds)
+        return deadline
 
     def find_shortfall(self) -> str | None:
         return self.counter.find_shortfall()

@@ -24,7 +24,7 @@ def merge_reports(layout: Layout, old: CellReport, new: CellReport) -> CellRepor
     return replace(
         new,
         cells=old.cells | new.cells,
-        is_voting=old.is_voting or new.is_voting,
+        is_voting=new.is_voting and (old.is_voting or old.cells <= new.cells),
         admitted=old.admitted | new.admitted,
         unreachable=unreachable | new.unreachable,
         returned=returned | new.returned,

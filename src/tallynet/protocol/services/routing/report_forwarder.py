@@ -172,7 +172,7 @@ class ReportForwarder:
         merged, (node, skipped) = self._reports[key], key
         state = merged.state
         self._clock.schedule_tick()
-        is_awaited = state.is_voting and not (state.waiting_cells or self._has_proposal())
+        is_awaited = not (state.waiting_cells or self._has_proposal())
         wait_start = merged.change_time if is_awaited else None
         recipient = self._router.select_server(state.level, state.cells, skipped, wait_start)
         if recipient is None:

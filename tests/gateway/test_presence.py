@@ -1,0 +1,96 @@
+"""For how long a presence, or an upload in progress, keeps a round waiting for its phone."""
+
+import pytest
+
+from tallynet.protocol.roles.gateway.presence import UPLOAD_NOTICE_ROUTE, PhonePresence
+from tallynet.voter_protocol.statements import NO_DIGEST, Presence
+from tests.gateway.simulated import NETWORK_ID, Fleet
+
+GATEWAY = 2
+
+
+def start_fleet(phone_count=20, **settings):
+    fleet = Fleet(phone_count=phone_count, **settings)
+    fleet.advance_time(20)  # a new gateway reports all phones as running
+    return fleet
+
+
+def send_presence(fleet, phone, voted_round=0):
+    presence = Presence(NETWORK_ID, phone.index, voted_round, NO_DIGEST)
+    request = phone.build_signed_request("presence", presence)
+    assert fleet.send_request(phone, GATEWAY, request).code == "200"
+
+
+def send_upload_notice(fleet, phone):
+    request = fleet.build_vote(phone, 1)
+    fleet.start_request(
+        GATEWAY, request._replace(route=UPLOAD_NOTICE_ROUTE, body=request.body[:-3])
+    )
+
+
+def test_presence_that_is_not_held_lasts_ten_seconds():
+    fleet = start_fleet(straggler_timeout_seconds=120)
+    phone, *others = fleet.phones
+    send_presence(fleet, phone)
+    fleet.submit_votes(others, 1)
+    for server in fleet.servers:
+        fleet.simulation.clients[server].submit_vote(1)
+    for _ in range(4):
+        send_presence(fleet, phone)
+        fleet.advance_time(9)
+
+    assert fleet.simulation.last_final_round == 0
+    fleet.simulation.wait_for_round(1, 4)
+
+
+@pytest.mark.parametrize("is_in_parts", [False, True])
+@pytest.mark.parametrize(("start_seconds", "upload_seconds"), [(0, 20), (24, 24)])
+def test_round_waits_for_an_upload_that_advances(start_seconds, upload_seconds, is_in_parts):
+    """The upload leaves no bandwidth for a presence."""
+    fleet = start_fleet()
+    phone, *others = fleet.phones
+    send_presence(fleet, phone)
+    for server in fleet.servers:
+        fleet.simulation.clients[server].submit_vote(1)
+    fleet.submit_votes(others, 1)
+    for _ in range(start_seconds // 4):
+        send_presence(fleet, phone)
+        fleet.advance_time(4)
+    for offset in range(upload_seconds // 4):
+        if is_in_parts:
+            part = fleet.build_vote(phone, 1, start=offset, stop=offset + 1)
+            assert fleet.send_request(phone, GATEWAY, part).code == "202"
+        else:
+            send_upload_notice(fleet, phone)
+        fleet.advance_time(4)
+    fleet.submit_votes([phone], 1, [GATEWAY])
+
+    assert phone.index in fleet.wait_for_decision(1).counted
+
+
+def test_endless_upload_delays_a_round_by_thirty_seconds():
+    fleet = start_fleet()
+    phone, *others = fleet.phones
+    send_presence(fleet, phone)
+    fleet.submit_votes(others, 1)
+    for _ in range(16):
+        send_upload_notice(fleet, phone)
+        fleet.advance_time(4)
+
+    assert 60_000 <= fleet.simulation.chain.finals[1].quorum_age_ms < 63_000
+
+
+def test_phones_without_an_open_vote_cause_no_scan_each(monkeypatch):
+    fleet, scans = start_fleet(phone_count=100), []
+    scan_phones = PhonePresence._scan_phones
+
+    def record_scan(presence, has_changed):
+        scans.append(has_changed)
+        scan_phones(presence, has_changed)
+
+    monkeypatch.setattr(PhonePresence, "_scan_phones", record_scan)
+    presences = {p: Presence(NETWORK_ID, p.index, 1, NO_DIGEST) for p in fleet.phones}
+    requests = [(p, GATEWAY, p.build_signed_request("presence", s)) for p, s in presences.items()]
+
+    assert {reply.code for reply in fleet.send_requests(requests)} == {"200"}
+    assert len(scans) < 5

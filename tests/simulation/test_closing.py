@@ -1,0 +1,241 @@
+"""A new proposer, leader or height waits for each fact about the voters that it lacks."""
+
+from functools import partial
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.messages.cell_log import CellReply
+from tallynet.protocol.messages.dispersal import AdmitRequest
+from tallynet.protocol.messages.relay import RelayRequest
+from tallynet.protocol.messages.reports import CloseRequest, ClosingStage
+from tallynet.protocol.records.settings_history import build_settings_order
+from tallynet.simulation.frames import PhoneRequest
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    abort_attempt,
+    admit_votes,
+    deliver_message,
+    get_status,
+    list_checkpoints,
+    record_messages,
+    request_checkpoint,
+    run_round,
+    start_network,
+    start_peers,
+    submit_votes,
+    synchronize_unix_clocks,
+)
+
+KINDS = {"outbound_only": {"accepts_inbound": False}, "phone": {"is_intermittent": True}}
+
+
+def start_with_late_voter(kind, server_count=9, **settings):
+    """Return a simulation and its last peer."""
+    members = [*map(build_member, range(server_count)), build_member(server_count, **KINDS[kind])]
+    simulation = start_network(members, FIXED_RATES, **settings)
+    simulation.scheduler.advance_time(20)  # a new gateway reports all phones as running
+    return simulation, server_count
+
+
+def list_proposers(simulation):
+    epoch = simulation.chain.epoch
+    return list(dict.fromkeys(epoch.layout.iterate_proposers(epoch.height)))
+
+
+def cut_power(simulation, peers):
+    simulation.cut_off_peers(peers)
+    simulation.stop_peers(peers)
+
+
+def assert_vote_counts(simulation, voter, delay_seconds):
+    last_final_round = simulation.last_final_round
+    simulation.scheduler.advance_time(delay_seconds)
+    assert simulation.last_final_round == last_final_round
+    assert voter in run_round(simulation, [voter]).counted
+
+
+@pytest.mark.parametrize("count", [2, 3])
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_later_proposer_waits_for_a_running_phone(count, is_silent):
+    simulation, voter = start_with_late_voter("phone")
+    admit_votes(simulation, range(voter))
+    simulation.scheduler.advance_time(2)
+    proposers = list_proposers(simulation)[:count]
+    if is_silent:
+        cut_power(simulation, proposers)
+    else:
+        simulation.stop_peers(proposers)
+        simulation.scheduler.call_later(2, simulation.start_peers, proposers)
+
+    assert_vote_counts(simulation, voter, 24)
+
+
+@pytest.mark.parametrize("delay_seconds", range(0, 8, 2))
+def test_round_waits_for_a_phone_whose_gateway_is_lost_at_a_checkpoint(delay_seconds):
+    simulation, voter = start_with_late_voter("phone", straggler_timeout_seconds=300)
+    gateway = simulation.nodes[voter].process.phone.list_gateways()[0]
+    admit_votes(simulation, range(voter))
+    simulation.scheduler.advance_time(delay_seconds)
+    epoch = simulation.chain.epoch
+    proposer = simulation.nodes[list_proposers(simulation)[0]].process
+    proposer.peer._sequence.attempt._proposer.supervisor.begin_checkpoint()
+    simulation.wait_until(lambda: simulation.chain.epoch is not epoch, 30, "the checkpoint")
+    cut_power(simulation, [gateway])
+
+    assert_vote_counts(simulation, voter, 24)
+
+
+def test_gateway_that_the_last_round_missed_delays_no_round():
+    simulation, voter = start_with_late_voter("phone")
+    gateway, *servers = list_proposers(simulation)[::-1]
+    simulation.stop_peers([gateway])
+    run_round(simulation, [*servers, voter])
+    simulation.stop_peers([voter])
+    simulation.scheduler.advance_time(30)
+    run_round(simulation, servers)
+
+    assert simulation.chain.finals[2].quorum_age_ms < 3_000
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_forgotten_checkpoint_does_not_end_the_round(kind):
+    simulation, voter = start_with_late_voter(kind, straggler_timeout_seconds=300)
+    admit_votes(simulation, range(voter))
+    simulation.scheduler.advance_time(3)
+    status = get_status(simulation, 0)
+    simulation.network.lost_types = {RelayRequest}
+    request = CloseRequest(
+        status.height,
+        0,
+        PeerSet.from_indices([0]),
+        ClosingStage.CHECKPOINT,
+        status.progress,
+    )
+    deliver_message(simulation, status.proposer, status.cell_leader, request)
+    simulation.scheduler.advance_time(1)
+    simulation.stop_peers(roles := {status.proposer, status.cell_leader})
+    simulation.network.lost_types = set()
+    simulation.start_peers(roles)
+
+    assert_vote_counts(simulation, voter, 60)
+    assert list_checkpoints(simulation)
+
+
+def test_fourth_leader_waits_for_a_voter_that_has_returned():
+    simulation, voter = start_with_late_voter("outbound_only", server_count=30)
+    simulation.stop_peers([voter])
+    run_round(simulation, range(voter))
+    start_peers(simulation, [voter])
+    simulation.scheduler.advance_time(15)
+    epoch = simulation.chain.epoch
+    assert voter in epoch.layout.absent
+    cut_power(simulation, leaders := epoch.layout.cells[0].list_connected_leaders(epoch.height))
+    admit_votes(simulation, set(range(voter)) - set(leaders))
+
+    assert_vote_counts(simulation, voter, 20)
+
+
+@pytest.mark.parametrize("end_height", [abort_attempt, request_checkpoint])
+def test_round_waits_for_a_voter_that_one_poll_has_missed(end_height):
+    simulation, voter = start_with_late_voter("outbound_only", server_count=30)
+    epoch = simulation.chain.epoch
+    cut = simulation.cut_off_peers([voter])
+    simulation.stop_peers(leaders := epoch.layout.cells[0].list_connected_leaders(epoch.height))
+    servers = sorted(set(range(voter)) - set(leaders))
+    end_height(simulation, servers[0])
+    assert voter in simulation.chain.epoch.layout.absent
+    submit_votes(simulation, servers)
+    simulation.scheduler.call_later(8, simulation.network.remove_cut, cut)
+
+    assert_vote_counts(simulation, voter, 12)
+
+
+def test_new_leader_waits_for_a_vote_that_only_its_predecessor_has_heard_of():
+    simulation, voter = start_with_late_voter("outbound_only", server_count=12, holders_per_cell=6)
+    status = get_status(simulation, voter)
+    assert status.cell_leader != status.proposer
+    admit_votes(simulation, range(voter))
+    simulation.scheduler.advance_time(24)
+    cut_power(simulation, [status.cell_leader])
+    simulation.network.lost_types = {AdmitRequest}
+    simulation.scheduler.call_later(6.8, simulation.network.lost_types.clear)
+
+    assert_vote_counts(simulation, voter, 2)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_quorum_time_outlives_the_proposer(monkeypatch, is_restarted):
+    simulation = start_network(7, FIXED_RATES)
+    synchronize_unix_clocks(simulation, monkeypatch)
+    proposer, *others = list_proposers(simulation)
+    admit_votes(simulation, [proposer, *others[:4]])
+    quorum_time = simulation.scheduler.now
+    simulation.scheduler.advance_time(15)
+    simulation.stop_peers(range(7) if is_restarted else [proposer])
+    simulation.start_peers(range(7) if is_restarted else [])
+    decision = simulation.wait_for_round(1, TIMEOUT_SECONDS).decision
+
+    assert decision.quorum_time == pytest.approx(quorum_time, abs=1)
+    assert 30_000 <= decision.quorum_age_ms < (55_000 if is_restarted else 36_000)
+
+
+def test_order_is_recorded_during_a_long_straggler_wait():
+    simulation = start_network(5, FIXED_RATES, straggler_timeout_seconds=600)
+    admit_votes(simulation, range(4))
+    process = simulation.nodes[0].process
+    order = simulation.sign_change(build_settings_order({"retained_rounds": 7}, 1))
+    process.add_event("order", process.peer.requests.submit_key_orders, [order])
+    simulation.wait_until(lambda: simulation.chain.keyring.sequence == 1, 75, "the order")
+    assert simulation.last_final_round == 0
+
+    simulation.wait_for_round(1, 545)
+
+
+@pytest.mark.parametrize("restarted", ["proposer", "proposer and leader", "all"])
+def test_attendance_never_lacks_an_acknowledged_vote(restarted):
+    simulation = start_network(12, FIXED_RATES, holders_per_cell=6)
+    voters = list(simulation.chain.epoch.layout.cells[0].voters)[:4]
+    admit_votes(simulation, voters)
+    simulation.scheduler.advance_time(10)
+    status = get_status(simulation, voters[0])
+    peers = {
+        "proposer": {status.proposer},
+        "proposer and leader": {status.proposer, status.cell_leader},
+        "all": set(range(12)),
+    }[restarted]
+    simulation.stop_peers(peers)
+    simulation.start_peers(peers)
+    if restarted != "proposer":  # the leader takes long to recover its log
+        simulation.network.lost_types = {CellReply}
+        simulation.scheduler.call_later(5, simulation.network.lost_types.clear)
+    replies = []
+    for _ in range(300):
+        for process in simulation.list_processes():
+            if process.peer.is_ready:
+                replies.append(process.call_peer(process.peer.requests.fetch_attendance))
+                process.request_flush()
+        simulation.scheduler.advance_time(0.1)
+
+    assert {tuple(reply.admitted) for reply in replies if reply} == {tuple(voters)}
+
+
+def test_phone_has_time_to_reach_another_gateway_after_a_lost_answer():
+    simulation, voter = start_with_late_voter("phone")
+    admit_votes(simulation, range(voter))
+    requests = record_messages(simulation, PhoneRequest)
+    simulation.wait_until(lambda: requests, TIMEOUT_SECONDS, "the next presence")
+    simulation.scheduler.advance_time(0.25)
+    cut = simulation.cut_off_peers([voter])
+    simulation.network.fail_connection(requests[0][1], voter)
+    simulation.scheduler.advance_time(0.1)
+    simulation.network.remove_cut(cut)
+    transport = simulation.network.transports[voter]
+    send_frame = transport.send_frame
+    transport.send_frame = partial(simulation.scheduler.call_later, 3, send_frame)  # handshakes
+    simulation.scheduler.advance_time(9)
+    transport.send_frame = send_frame
+
+    assert_vote_counts(simulation, voter, 8)
