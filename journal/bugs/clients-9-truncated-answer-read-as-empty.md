@@ -12,7 +12,8 @@ The transports returned whatever had arrived, so that a download could resume. A
 
 Each transport reports whether the body has its declared length. An incomplete one is accepted only for a GET whose payload section has begun, since that is the last one. A read also requires its payload section.
 
-A proxy that cuts an answer and declares the shorter length can still hide the labels from a phone with `backlog`. Closing that needs a positive mark of the loss, which servers of 0.3.0 do not send.
+That first fix left a proxy that cuts an answer and declares the shorter length, or none. A new section that marks the loss would not come from servers of 0.3.0.
+So a phone that gets a result without labels asks for that round without `backlog`, and gets either the labels or `labels_lost`.
 
 ## Test
 
@@ -20,4 +21,4 @@ A proxy that cuts an answer and declares the shorter length can still hide the l
 
 ## Cost
 
-None.
+One more request for a round whose labels are lost.

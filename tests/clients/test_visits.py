@@ -86,6 +86,7 @@ def omit_labels(network):
     network.intercept_answers(
         "state", lambda _, build_answer: replace(build_answer(), transfer=None, payload=None)
     )
+    refuse_requests(network, "state", 410, "labels_lost")  # as a request without `backlog` gets
 
 
 @pytest.mark.parametrize("are_labels_restored", [False, True])

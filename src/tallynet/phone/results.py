@@ -38,7 +38,7 @@ async def fetch_state(
     if state.contradiction is not None:
         return status
     if answer.signed is not None:
-        _accept_result(session, answer, backlog, settings)
+        await _accept_result(session, url, answer, backlog, settings)
     elif state.decided_result or not (
         status.last_final_round == status.last_decided_round == state.last_final_round
     ):
@@ -161,8 +161,8 @@ def _decode_settings(answer: Body) -> PhoneSettings:
         raise FormatError(f"the settings are invalid: {error}") from error
 
 
-def _accept_result(
-    session: Session, answer: Body, backlog: int | None, settings: PhoneSettings | None
+async def _accept_result(
+    session: Session, url: str, answer: Body, backlog: int | None, settings: PhoneSettings | None
 ) -> None:
     state, next_round = session.state, session.state.last_final_round + 1
     certificate, result = session.verify_answer(answer, DecidedResult, FinalResult)
@@ -178,12 +178,24 @@ def _accept_result(
         held = HeldResult(certificate, decided.payload)
         held.decode_labels()
     elif backlog and answer.transfer is None:
-        held = HeldResult(certificate, b"")
+        held = HeldResult(certificate, await _fetch_omitted_labels(session, url, result))
     else:
         held = HeldResult(certificate, _assemble_next_labels(session, result, answer))
     state.add_result(held)
     state.open_settings = settings
     session.save_state()
+
+
+async def _fetch_omitted_labels(session: Session, url: str, result: Result) -> bytes:
+    """Return no bytes only if the server states their loss: a proxy may have cut them off."""
+    query = {"after": result.round_number - 1, **_build_resumption(session.state.download)}
+    try:
+        _, answer = await session.send_request(url, "state", None, query)
+    except ServerError as error:
+        if error.code == "labels_lost":
+            return b""
+        raise
+    return _assemble_next_labels(session, result, answer)
 
 
 def _assemble_next_labels(session: Session, result: Result, answer: Body) -> bytes:

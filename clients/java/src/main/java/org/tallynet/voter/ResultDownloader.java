@@ -39,7 +39,7 @@ final class ResultDownloader {
             return status;
         }
         if (hasResult) {
-            acceptResult(gateways.verifyCertificate(answer), answer.body);
+            acceptResult(server, gateways.verifyCertificate(answer), answer.body);
         } else if (state.decidedResult != null
                 || status.lastFinalRound != state.lastFinalRound
                 || status.lastDecidedRound != state.lastFinalRound) {
@@ -98,14 +98,19 @@ final class ResultDownloader {
         query += HeldResult.hasLabels(state.finalResult) ? "&base=1" : "";
         query += HeldResult.hasLabels(state.decidedResult) ? "&decided=1" : "";
         query += backlog == 0 ? "" : "&backlog=" + backlog;
-        if (state.downloadDigest != null) {
-            query += "&payload=" + Crypto.formatHex(state.downloadDigest);
-            query += "&offset=" + state.downloadPrefix.length;
-        }
-        return query;
+        return query + buildResumption();
     }
 
-    private void acceptResult(Signed certificate, Body body) throws IOException, ServerFailure {
+    private String buildResumption() {
+        if (state.downloadDigest == null) {
+            return "";
+        }
+        return "&payload=" + Crypto.formatHex(state.downloadDigest)
+                + "&offset=" + state.downloadPrefix.length;
+    }
+
+    private void acceptResult(Server server, Signed certificate, Body body)
+            throws IOException, ServerFailure, RoundsReplaced {
         if (!compareResult(certificate)) {
             return;
         }
@@ -124,12 +129,26 @@ final class ResultDownloader {
             payload = state.decidedResult.payload;
             HeldResult.decodeLabels(result, payload, null);
         } else if (backlog > 0 && !body.hasSection(Body.TRANSFER)) {
-            payload = new byte[0];
+            payload = fetchOmittedLabels(server, result);
         } else {
             payload = assembleLabels(result, body);
         }
         state.addResult(new HeldResult(certificate.encoded, payload));
         state.save();
+    }
+
+    /** Returns no bytes only if the server states their loss: a proxy may have cut them off. */
+    private byte[] fetchOmittedLabels(Server server, Result result)
+            throws IOException, ServerFailure, RoundsReplaced {
+        String query = "&after=" + (result.roundNumber - 1) + buildResumption();
+        try {
+            return assembleLabels(result, gateways.sendRequest(server, "state", query, null).body);
+        } catch (ServerFailure failure) {
+            if (failure.code.equals("labels_lost")) {
+                return new byte[0];
+            }
+            throw failure;
+        }
     }
 
     /** Returns the verified labels as a payload without a base. */
