@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 from benchmarks.fault_check.chain import Outcome
-from benchmarks.fault_check.checks import changes, phones, service
+from benchmarks.fault_check.checks import changes, inclusion, phones, service
 from benchmarks.fault_check.history import FleetHistory, load_history
 from benchmarks.harness.check import collect_violations, print_violations
 from benchmarks.harness.checks import availability, safety, votes
@@ -25,6 +25,7 @@ CHECKS = (
     votes.check_refusals,
     availability.check_processes,
     *phones.CHECKS,
+    *inclusion.CHECKS,
     *changes.CHECKS,
     *service.CHECKS,
 )
@@ -40,6 +41,7 @@ def count_events(history: FleetHistory) -> Counter[str]:
     counts["requests"] = len(history.exchanges) + len(history.events["phone"])
     counts["final_rounds"] = len(history.records)
     counts["acknowledgements"] = len(history.select_replies("vote"))
+    counts["timely_votes"] = len({(v.round, v.peer) for v in inclusion.list_timely_votes(history)})
     counts["tally_reads"] = len(history.select_replies("tally"))
     counts["storage_errors"] = len(
         {s.peer for s in history.select_replies("status") if s.body["storage_error"]}

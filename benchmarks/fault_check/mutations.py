@@ -12,6 +12,7 @@ from pathlib import Path
 
 from benchmarks.fault_check.chain import Order
 from benchmarks.fault_check.check import CHECKS
+from benchmarks.fault_check.checks.inclusion import list_timely_votes
 from benchmarks.fault_check.history import FleetHistory, load_history
 from benchmarks.harness import mutations
 from benchmarks.harness.check import collect_violations
@@ -106,6 +107,11 @@ def expire_participant(history: FleetHistory) -> None:
     final.expired.add(max(final.participants))
 
 
+def omit_running_voter(history: FleetHistory) -> None:
+    vote = list_timely_votes(history)[0]
+    history.records[vote.round]["participants"].remove(vote.peer)
+
+
 def expect_overload(history: FleetHistory) -> None:
     history.events["run"][0]["scenario"]["gateway_weight_ratio"] = 0.5
     history.events["phone"] = [e for e in history.events["phone"] if e.get("code") != "overloaded"]
@@ -132,6 +138,7 @@ MUTATIONS: dict[str, Callable[[FleetHistory], object]] = {
     "tally_kept_too_long": serve_expired_tally,
     "order_left_pending": delay_verdict,
     "disk_loss_without_cause": report_restored_disk,
+    "running_voter_missing": omit_running_voter,
     "active_peer_expired": expire_participant,
     "decisions_differ": lambda h: change_reply(h, "decision", digest=OTHER_DIGEST),
     "hash_chain_broken": lambda h: change_reply(h, "decision", previous_hash=OTHER_DIGEST),
