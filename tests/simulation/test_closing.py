@@ -239,3 +239,16 @@ def test_phone_has_time_to_reach_another_gateway_after_a_lost_answer():
     transport.send_frame = send_frame
 
     assert_vote_counts(simulation, voter, 8)
+
+
+def test_timely_vote_outlasts_a_pause_of_its_gateway():
+    simulation, voter = start_with_late_voter("phone")
+    gateway = simulation.nodes[voter].process.phone.list_gateways()[0]
+    status = get_status(simulation, 0)
+    assert gateway not in (status.proposer, status.cell_leader)
+    admit_votes(simulation, range(voter))
+    simulation.scheduler.advance_time(26)
+    simulation.nodes[gateway].process.pause()
+    submit_votes(simulation, [voter])
+
+    assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted

@@ -20,7 +20,10 @@ class RunningPhoneReports:
     def __init__(self, environment: Environment, detector: FailureDetector, history: History):
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._timing = environment.identity.timing
+        self._timing = timing = environment.identity.timing
+        self._index = environment.identity.index
+        # A gateway can grant a lease, and fail just before it would repeat its report.
+        self._lifetime_seconds = timing.ping_timeout_seconds + timing.outage_timeout_seconds
         self._detector = detector
         self._epoch = epoch = history.epoch
         self._phones = epoch.registry.phones
@@ -28,18 +31,16 @@ class RunningPhoneReports:
         if self._phones and epoch.settings.cluster_version >= VERSION_8:
             self._gateways = history.keyring.listed_servers & epoch.registry.servers
         self._absent = epoch.layout.absent - find_new_absences(history)
-        self._running: dict[int, tuple[PeerSet, float]] = {}  # by gateway, with its expiry
+        self._running: dict[int, tuple[PeerSet, float]] = {}  # by gateway, with its time
         self._uploading: dict[int, tuple[PeerSet, float]] = {}
+        self._delayed_phones = NO_PEERS  # their gateway was silent at the straggler timeout
         self._request = PendingRequest(detector)
         self._check_time = -math.inf
         self._report_deadline = math.inf
 
     def handle_report(self, sender: int, report: RunningPhones | UploadingPhones) -> None:
-        """A gateway can grant a lease, and fail just before it would repeat its report."""
-        timing = self._timing
-        expiry = self._clock.now + timing.ping_timeout_seconds + timing.outage_timeout_seconds
         reports = self._running if isinstance(report, RunningPhones) else self._uploading
-        reports[sender] = (report.phones, expiry)
+        reports[sender] = (report.phones, self._clock.now)
         self._clock.schedule_check(self._clock.now)
 
     def request_reports(self) -> None:
@@ -62,21 +63,36 @@ class RunningPhoneReports:
     def find_missing_phones(self, admitted: PeerSet) -> PeerSet:
         return self._collect_phones(self._running, admitted)
 
-    def find_uploading_phones(self, admitted: PeerSet) -> PeerSet:
-        return self._collect_phones(self._uploading, admitted)
+    def find_uploading_phones(self, admitted: PeerSet, deadline: float) -> PeerSet:
+        """Return those whose votes may have been in transit at `deadline`, which has passed.
+
+        A phone notices only after its request's timeout that its gateway has failed.
+        """
+        now, timing, detector = self._clock.now, self._timing, self._detector
+        missing, unconfirmed = self.find_missing_phones(admitted), NO_PEERS
+        for gateway, (phones, time) in self._running.items():
+            is_silent = gateway != self._index and not detector.was_heard_since(gateway, deadline)
+            if is_silent and phones & missing and now < time + timing.failover_timeout_seconds:
+                unconfirmed |= phones
+                if detector.get_ping_time(gateway) < deadline:
+                    detector.ping_peers([gateway])
+        if now >= deadline + timing.ping_interval_seconds:  # its return does not admit their votes
+            self._delayed_phones |= unconfirmed
+        delayed = (unconfirmed | self._delayed_phones) & missing
+        return self._collect_phones(self._uploading, admitted) | delayed
 
     def _lacks_report(self, gateway: int) -> bool:
         if (report := self._running.get(gateway)) is None:
             return gateway not in self._absent
-        phones, expiry = report  # an empty report is not repeated
-        is_expired = bool(phones) and self._clock.now >= expiry
+        phones, time = report  # an empty report is not repeated
+        is_expired = bool(phones) and self._clock.now >= time + self._lifetime_seconds
         return is_expired and gateway not in self._detector.suspected
 
     def _collect_phones(
         self, reports: dict[int, tuple[PeerSet, float]], admitted: PeerSet
     ) -> PeerSet:
         reported = NO_PEERS
-        for phones, expiry in reports.values():
-            if phones and not self._clock.check_deadline(expiry):
+        for phones, time in reports.values():
+            if phones and not self._clock.check_deadline(time + self._lifetime_seconds):
                 reported |= phones
         return reported and (reported & self._phones) - admitted

@@ -424,7 +424,7 @@ class Supervisor:
         deadline, phones = self._stragglers.deadline, self.running_phones
         if self._clock.now < deadline or self.is_closing:
             return deadline
-        if phones.find_uploading_phones(self.admitted):
+        if phones.find_uploading_phones(self.admitted, deadline):
             return deadline + self._timing.failover_timeout_seconds
         if phones.find_missing_phones(self.admitted):  # an upload's first report may be in transit
             seconds = self._timing.ping_interval_seconds
