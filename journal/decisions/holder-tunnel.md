@@ -26,8 +26,9 @@
 
 ## Cost
 
-After an abort, if most holders of a released cell are silent, the `Final` waits until 6 s after the proposer's first probe, and polls each second meanwhile. Each probe goes through the holder's relay parents and 8 random peers.
-The report of a recovered vote as lost comes 6 s later too. A forwarding phone carries each vote twice.
+After an abort, if most holders of a released cell are silent, the `Final` waits until 4 s after the proposer's first probe, and polls each second meanwhile. A wait of 6 s from the first complete poll
+failed a test of `test_silent_groups.py`, so the probes now start with the poll. Such a round ends about 5 s after its abort, instead of 3.5 s (simulated, 80 peers). Each probe goes through the holder's relay parents and 8 random peers.
+The report of a recovered vote as lost comes 4 s later too. A forwarding phone carries each vote twice.
 
 ## Limits
 

@@ -229,7 +229,7 @@ class Attempt:
             is_restarted=freshness.get_acceptor_status(BOOTSTRAP_HEIGHT + 1)
             is not AcceptorStatus.FRESH,
         )
-        missed_inventories = MissedInventories(environment, services.tunnel, height)
+        missed_inventories = MissedInventories(environment, services.tunnel, epoch, released)
         self._proposer: Proposer = Proposer(
             environment,
             detector,

@@ -94,7 +94,7 @@ class HolderTunnel:
     def is_searching(self, holder: int) -> bool:
         """Return whether the first probes of this round may still be answered."""
         route = self._routes.get(holder)
-        timeout = self._timing.abort_timeout_seconds
+        timeout = self._timing.ping_timeout_seconds
         return route is not None and self._clock.now < route.start_time + timeout
 
     def has_answered(self, holder: int) -> bool:

@@ -49,9 +49,11 @@ class ReleasedVotes:
     def select_awaited_holders(self, silent: PeerSet, inventory: Inventory) -> PeerSet:
         """Return the holders among `silent`, if the others may lack an acknowledged vote."""
         self._examine_inventory(inventory)
-        if self.has_silent_cell(silent):
-            return self._holders & silent
-        return self._incomplete_holders & silent
+        return self.select_silent_holders(silent) | (self._incomplete_holders & silent)
+
+    def select_silent_holders(self, silent: PeerSet) -> PeerSet:
+        """Return the holders among `silent`, if only they may know of a vote."""
+        return self._holders & silent if self.has_silent_cell(silent) else NO_PEERS
 
     def find_recoverable_voters(self, inventory: Inventory) -> PeerSet:
         self._examine_inventory(inventory)

@@ -4,7 +4,9 @@ import math
 from functools import reduce
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.holder_tunnel import HolderTunnel
+from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.inventory import InventoryReply, InventoryRequest
 from tallynet.protocol.records.inventory import InventoryWindow, merge_windows
@@ -13,18 +15,25 @@ from tallynet.protocol.records.inventory import InventoryWindow, merge_windows
 class MissedInventories:
     """It is valid for one height, during which no holder's inventory changes."""
 
-    def __init__(self, environment: Environment, tunnel: HolderTunnel, height: int) -> None:
+    def __init__(
+        self, environment: Environment, tunnel: HolderTunnel, epoch: Epoch, released: ReleasedVotes
+    ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._tunnel = tunnel
-        self._height = height
+        self._height = epoch.height
+        self._absent = epoch.layout.absent
+        self._released = released
         self.tunneled_holders = NO_PEERS  # the last poll has missed them, but other peers have not
         self._start_voter = 0
         self._windows: dict[int, InventoryWindow] = {}  # by holder, from that voter on
         self._request_times: dict[int, tuple[float, float]] = {}  # the first and the last
 
     def start_poll(self, start_voter: int) -> None:
+        """The search for the holders that are listed as absent overlaps the poll's timeouts."""
+        for holder in self._released.select_silent_holders(self._absent):
+            self._tunnel.find_route(holder)
         if start_voter != self._start_voter:
             self._start_voter, self._windows, self._request_times = start_voter, {}, {}
 
