@@ -7,3 +7,5 @@
 - **Rejected:** Letting each returned server ask. It cannot tell how many others have returned, so a fleet with 15% dead servers would be polled in each round.
 - **Cost:** One checkpoint after a mass return. Dropouts of 8% cause none.
 - **Test:** `test_second_dropout_aborts_nothing_after_the_first_has_returned`.
+- **Not explained:** One of 24 runs on real processes, on a loaded machine, stopped before the second dropout: some running peer had not reported `last_erased_round` 1 after 180 s. Its state was not kept.
+  The duration suggests the wait after the first wave's return. 120 simulated runs of those steps all erased the votes, so there is no test that shows it.
