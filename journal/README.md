@@ -379,6 +379,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [history-6: one server ended a round without the votes of the others](bugs/history-6-holders-behind-other-peers.md)
 - [history-8, clients-7: a running phone kept the attempt and the proof of a replaced chain](bugs/history-8-attempt-of-a-replaced-chain.md)
 - [history-9: `already_voted` became `round_closed`](bugs/history-9-already-voted-becomes-round-closed.md)
+- [history-10: a step of the time of day caused or hid a stall](bugs/history-10-clock-step-falsifies-health.md)
 - [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)
 - [leads-2: a tally was reported as lost while servers had a whole copy](bugs/leads-2-recovery-ignores-unrecorded-sum.md)
 - [leads-3: deleted blobs counted as redundant](bugs/leads-3-deleted-blobs-count-as-redundant.md)
@@ -467,6 +468,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [learners-2: a revert leaves a checkpoint without its task](bugs/learners-2-revert-deletes-the-checkpoints-task.md)
 - [learners-3: the fleet elects a word that nobody has typed](bugs/learners-3-java-spells-with-another-trie.md)
 - [learners-4: a keyboard on a task of 0.2.0 refuses every new task](bugs/learners-4-old-tokenizer-refuses-new-tasks.md)
+- [learners-5: the dashboard decoded old accuracies with the open task](bugs/learners-5-accuracy-of-another-task.md)
 - [learners-6: a lower minimum of votes stops the phones for good](bugs/learners-6-lower-minimum-stops-the-phones.md)
 - [learners-7: a learner on an outbound-only peer cannot pass two switches](bugs/learners-7-outbound-peer-lacks-earlier-tasks.md)
 - [learners-8: after a revert, no learner with a fixed task can vote](bugs/learners-8-revert-locks-out-fixed-learners.md)
@@ -588,6 +590,9 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [page-53: a lost round hid the label shares of all older rounds](bugs/page-53-lost-round-hides-older-shares.md)
 - [page-54: a running dashboard showed a round that a recovery had decided again](bugs/page-54-abandoned-round-stays.md)
 - [page-55: the critical alert missed a stall, and fired in a healthy network](bugs/page-55-critical-alert-counts-peers.md)
+- [pages-2, pages-4: a phone had no traffic counters, and no dashboard](bugs/pages-2-phones-report-no-traffic.md)
+- [pages-3, 6 and 8: smaller errors of the dashboard and of `cluster status`](bugs/pages-3-misleading-dashboard.md)
+- [pages-5: a restart hid a stall for a whole period](bugs/pages-5-restart-hides-a-stall.md)
 - [pilot-1: new phones that ship the announced task stop the rounds](bugs/pilot-1-new-phones-with-the-announced-task.md)
 - [pilot-2: a visit votes text that its user has deleted](bugs/pilot-2-visit-votes-deleted-text.md)
 - [pilot-4: a cohort minimum waits for servers that never vote](bugs/pilot-4-cohort-minimum-waits-for-servers.md)

@@ -112,8 +112,10 @@ def test_rounds_finish_while_most_phones_sleep(start_demo, tmp_path):
     assert "3 phones slept" in content
     sent_bytes = {item["peer"]: item["sent_bytes"] for item in report["traffic"]}
     phone_bytes = sum(map(sent_bytes.pop, report["sleep"]["intermittent_peers"])) / 3
+    served_bytes = sum(item["received_bytes"] for item in report["traffic"])  # one gateway
+    assert phone_bytes > 0 and served_bytes > 0
     assert f"cost a phone <b>{do_filesizeformat(phone_bytes)}</b>" in content
-    assert f"an always-on device {do_filesizeformat(*sent_bytes.values())}" in content
+    assert f"an always-on device {do_filesizeformat(served_bytes)}" in content
 
 
 def test_restarted_phones_vote_in_the_next_round(start_demo, tmp_path):

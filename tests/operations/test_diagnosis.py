@@ -4,6 +4,7 @@ import contextlib
 import re
 import subprocess
 import sys
+import time
 from dataclasses import replace
 
 import pytest
@@ -12,9 +13,10 @@ from playwright.sync_api import expect
 
 from tallynet.cluster.manifest import load_cluster
 from tallynet.dashboard.page import render_page
+from tallynet.dashboard.snapshot import SnapshotReader
 from tallynet.embedding import EmbeddedPeer
 from tallynet.protocol.interface import CohortParticipation, Table
-from tallynet.runtime import pace
+from tallynet.runtime import pace, pause_file
 from tests.cli.networks import create_network
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
@@ -40,7 +42,7 @@ class Fleet:
     """Its servers run in this process, so that a test can shorten `MIN_STALL_SECONDS`."""
 
     def __init__(self, cluster, servers):
-        self.cluster = cluster
+        self.cluster, self.servers = cluster, servers
         self.clients = {index: server.client for index, server in servers.items()}
         self.client = self.clients[0]
         self.server_directory = cluster.directory / "peers/0000"
@@ -142,6 +144,54 @@ def test_every_interface_reports_phones_that_have_stopped_confirming(fleet, page
         expect(page.locator("#missing")).not_to_contain_text("acknowledged vote")
     assert fleet.follow_remedy(status.remedy) == list(PHONES[1:])
     fleet.wait_for_status(last_final_round=2)
+
+
+def wait_for_stall(fleet):
+    fleet.finish_round(1)
+    submit_votes(fleet.clients, 2)
+    wait_until(lambda: fleet.client.get_status().progress.vote_count == len(SERVERS))
+    return fleet.wait_for_status(health="stalled")
+
+
+def test_step_of_the_time_of_day_neither_hides_nor_causes_a_stall(fleet, monkeypatch):
+    wait_for_stall(fleet)
+    read_unix_time = time.time
+
+    monkeypatch.setattr(time, "time", lambda: read_unix_time() - 3_600)
+    assert fleet.client.get_status().health == "stalled"
+
+    monkeypatch.setattr(pace, "MIN_STALL_SECONDS", 3_000.0)
+    monkeypatch.setattr(time, "time", lambda: read_unix_time() + 3_600)
+    assert fleet.client.get_status().health == "healthy"
+
+
+def test_restarted_server_reports_the_same_stall(fleet, monkeypatch):
+    monkeypatch.setattr(pause_file, "MIN_SAVED_SECONDS", 1.0)
+    advance_time = wait_for_stall(fleet).pace.last_advance_time
+    path = fleet.server_directory / "state" / pause_file.PAUSE_NAME
+    wait_until(lambda: path.exists() and path.read_text().startswith("[[2,1,3,0],"))
+
+    fleet.servers[0].stop()
+    with EmbeddedPeer(fleet.server_directory) as server:
+        wait_until(lambda: server.client.get_status().progress.vote_count == len(SERVERS))
+        status = server.client.get_status()
+
+    assert status.health == "stalled"
+    assert status.pace.last_advance_time < advance_time + 1  # the file has whole seconds
+
+
+def test_dashboard_shows_a_running_phone_and_its_traffic(fleet, page):
+    fleet.finish_round(1)
+    with EmbeddedPeer(fleet.cluster.directory / f"peers/{PHONES[0]:04}") as phone:
+        phone.wait_until_ready(HANG_TIMEOUT_SECONDS)
+        phone.client.submit_vote(2, generate_vote(2, PHONES[0]), HANG_TIMEOUT_SECONDS)
+        reader = SnapshotReader(phone.client)
+        wait_until(lambda: reader.update_snapshot() or reader.last_snapshot.final_rounds)
+
+    show_snapshot(page, snapshot := reader.last_snapshot)
+    assert page.locator("#round-1").count() == 1
+    assert snapshot.metrics["tallynet_sent_bytes_total"] > 0
+    assert snapshot.metrics["tallynet_received_bytes_total"] > 0
 
 
 def test_round_opens_when_the_confirmations_of_the_last_one_end(fleet):

@@ -149,4 +149,4 @@ def test_absent_estimate_is_explained(page):
     cause = "waiting_for_intermittent_peers"
     snapshot = build_snapshot(9_000, 0, cause=cause, always_on_count=4_000, decision_quorum=2_400)
     show_snapshot(page, snapshot)
-    assert "Too few votes have arrived recently" in page.locator("#open-round").inner_text()
+    assert "The votes so far give no estimate" in page.locator("#open-round").inner_text()

@@ -14,12 +14,14 @@ from tallynet.cluster.processes import find_peer_processes
 from tallynet.formatting import format_count
 from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import Progress
+from tallynet.protocol.records.registry import describe_missing_votes
 from tallynet.runtime.api.bodies import Health
 from tallynet.runtime.api.diagnosis import (
     HEALTHY_CAUSES,
     WAITING_CAUSES,
     attach_diagnosis,
     explain_status,
+    record_newer_progress,
 )
 from tallynet.runtime.tasks import map_in_threads
 from tallynet.tally.accuracy import FleetAccuracy
@@ -119,7 +121,14 @@ def _refresh_vote_count(status: PeerStatus, peer: PeerEntry) -> PeerStatus:
     if attendance.round != status.last_final_round + 1:
         return status
     vote_count = sum(cohort.vote_count for cohort in attendance.cohorts.values())
-    return replace(status, progress=replace(status.progress, vote_count=vote_count))
+    if vote_count == (progress := status.progress).vote_count:
+        return status
+    reason = "the quorum has voted"
+    if vote_count < progress.quorum:
+        reason = describe_missing_votes(vote_count, status.registered_count, progress.quorum)
+    return record_newer_progress(
+        status, replace(progress, vote_count=vote_count, reason=reason), time.time()
+    )
 
 
 def _rank_status(status: PeerStatus) -> tuple[int, ...]:
@@ -169,7 +178,9 @@ def _explain_round(current: PeerStatus, peers: Sequence[PeerReport]) -> str:
             f" of {format_count(current.always_on_count, 'always-on peer')}, "
             f"and a decision needs {current.decision_quorum}"
         )
-    admitted_count = sum(status.vote == "admitted" for status in statuses)
+    position = (current.last_final_round, current.attempt)
+    current_statuses = [s for s in statuses if (s.last_final_round, s.attempt) == position]
+    admitted_count = sum(status.vote == "admitted" for status in current_statuses)
     quorum = str(progress.quorum)
     if not current.unconfirmed_decision_count:  # otherwise the round had an earlier registry
         quorum += f" of {format_count(current.registered_count, 'registered peer')}"
@@ -181,7 +192,7 @@ def _explain_round(current: PeerStatus, peers: Sequence[PeerReport]) -> str:
     ]
     if current.outlook:
         lines.append(current.outlook)
-    if pending_count := sum(status.vote == "pending" for status in statuses):
+    if pending_count := sum(status.vote == "pending" for status in current_statuses):
         subject = "1 vote is" if pending_count == 1 else f"{pending_count} votes are"
         lines.append(f"{subject} waiting on these peers to be acknowledged.")
     for cause in sorted({s.cause for s in statuses} - HEALTHY_CAUSES - {current.cause}):

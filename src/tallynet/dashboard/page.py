@@ -12,7 +12,12 @@ from tallynet.dashboard.snapshot import SHOWN_ROUND_COUNT, FinalRound, Snapshot
 from tallynet.html_templates import load_template
 from tallynet.protocol.interface import RoundRecord
 from tallynet.runtime.api.bodies import Attendance, CohortAttendance, PeerStatus
-from tallynet.runtime.api.diagnosis import HEALTHY_CAUSES, WAITING_CAUSES, attach_diagnosis
+from tallynet.runtime.api.diagnosis import (
+    HEALTHY_CAUSES,
+    WAITING_CAUSES,
+    attach_diagnosis,
+    record_newer_progress,
+)
 
 SHOWN_COHORT_COUNT = 12
 SHOWN_RANGE_COUNT = 6  # of peer indices, in one list
@@ -26,6 +31,8 @@ class CohortHistory(NamedTuple):
     shares: dict[int, float]  # of its registered peers that voted, by round; newest first
     newest_fraction: float | None
     mean_fraction: float
+    registered_count: int  # in the newest round
+    highest_count: int  # the most that any of the rounds has registered
 
 
 class RoundTimes(NamedTuple):
@@ -44,6 +51,7 @@ def render_page(snapshot: Snapshot | None, error: str | None, is_complete: bool 
     if snapshot is None:
         return _TEMPLATE.render(snapshot=None, error=error)
     status = attach_diagnosis(_merge_attendance(snapshot), snapshot.read_time)
+    is_confirming = status.progress.confirmation_quorum is not None
     records = [snapshot.open_record, *(item.record for item in snapshot.final_rounds)]
     records_by_round = {record.round: record for record in records if record is not None}
     times = {
@@ -54,9 +62,10 @@ def render_page(snapshot: Snapshot | None, error: str | None, is_complete: bool 
         snapshot=snapshot,
         status=status,
         error=error,
+        is_confirming=is_confirming,
         age_seconds=time.time() - snapshot.read_time,
         is_reason_current=status.progress.vote_count == snapshot.status.progress.vote_count,
-        missing_cohorts=_list_missing_cohorts(snapshot.attendance),
+        missing_cohorts=_list_missing_cohorts(snapshot.attendance, is_confirming),
         cohort_histories=_list_cohort_histories(snapshot.final_rounds),
         times=times,
         longest_seconds=max((sum(item) for item in times.values() if item), default=0) or 1,
@@ -86,7 +95,7 @@ def _merge_attendance(snapshot: Snapshot) -> PeerStatus:
     progress = replace(progress, reachable_count=reachable_count)
     if snapshot.attendance.is_voting and status.cause in WAITING_CAUSES:
         progress = replace(progress, vote_count=sum(item.vote_count for item in cohorts))
-    return replace(status, progress=progress)
+    return record_newer_progress(status, progress, snapshot.read_time)
 
 
 def _compute_times(record: RoundRecord, next_record: RoundRecord | None) -> RoundTimes | None:
@@ -99,17 +108,20 @@ def _compute_times(record: RoundRecord, next_record: RoundRecord | None) -> Roun
     return RoundTimes(*(max(0.0, end - start) for start, end in itertools.pairwise(times)))
 
 
-def _list_missing_cohorts(attendance: Attendance | None) -> list[tuple[str, CohortAttendance]]:
+def _list_missing_cohorts(
+    attendance: Attendance | None, is_confirming: bool
+) -> list[tuple[str, CohortAttendance]]:
     """Return the cohorts that lack a vote or a peer, the worst first.
 
     The order alternates between the lowest share of votes and the highest of unreachable peers.
     """
     if attendance is None:
         return []
+    is_voting = attendance.is_voting and not is_confirming
     cohorts = [
         (name, cohort)
         for name, cohort in attendance.cohorts.items()
-        if cohort.unreachable or cohort.not_confirmed or (cohort.not_voted and attendance.is_voting)
+        if cohort.unreachable or cohort.not_confirmed or (cohort.not_voted and is_voting)
     ]
     by_votes = sorted(cohorts, key=lambda item: _rank_cohort(item[1]))
     by_outage = sorted(cohorts, key=lambda item: _rank_cohort(item[1])[::-1])
@@ -135,21 +147,34 @@ def _list_cohort_histories(final_rounds: Sequence[FinalRound]) -> list[CohortHis
     register a cohort, it has no share.
     """
     shares: dict[str, dict[int, float]] = {}
+    highest_counts: dict[str, int] = {}
     for item in final_rounds:
         for name, cohort in item.record.cohorts.items():
             share = cohort.participant_count / cohort.registered_count
             shares.setdefault(name, {})[item.record.round] = share
+            highest_counts[name] = max(highest_counts.get(name, 0), cohort.registered_count)
     histories = [
         CohortHistory(
-            name, values, values.get(final_rounds[0].record.round), fmean(values.values())
+            name,
+            values,
+            values.get((newest := final_rounds[0].record).round),
+            fmean(values.values()),
+            newest.cohorts[name].registered_count if name in newest.cohorts else 0,
+            highest_counts[name],
         )
         for name, values in shares.items()
     ]
     by_fraction = sorted(
         histories, key=lambda item: min(item.newest_fraction or 0, item.mean_fraction)
     )
-    by_fall = sorted(histories, key=lambda item: (item.newest_fraction or 0) - item.mean_fraction)
+    by_fall = sorted(histories, key=_compute_change)
     return list({item.name: item for item in _interleave_orders(by_fraction, by_fall)}.values())
+
+
+def _compute_change(history: CohortHistory) -> float:
+    """Expired peers count as absent, since their expiry raises the share of the others."""
+    remaining_fraction = history.registered_count / history.highest_count
+    return (history.newest_fraction or 0) * remaining_fraction - history.mean_fraction
 
 
 _TEMPLATE = load_template("tallynet.dashboard", "page.html", {"number": "{:,}".format})

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from tallynet.client import ApiError, Client, ClientError, PeerStatus
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import RoundRecord
 from tallynet.runtime.api.bodies import Attendance
 from tallynet.tally.accuracy import FleetAccuracy, decode_accuracy
@@ -26,7 +27,7 @@ class FinalRound(NamedTuple):
     record: RoundRecord  # without `participants`, which has 40,000 entries in a large fleet
     participant_count: int
     # Shares of the probes. None until the labels are here; round 1, or one after a lost
-    # round, has no `changed_fraction`.
+    # round or a change of the task, has no `changed_fraction`.
     labeled_fraction: float | None = None
     changed_fraction: float | None = None
     accuracy: FleetAccuracy | None = None
@@ -62,7 +63,7 @@ class SnapshotReader:
             deadline = time.monotonic() + FETCH_WAIT_SECONDS
             for thread in (
                 self._ensure_thread("attendance", self._fetch_attendance),
-                self._ensure_thread("rounds", lambda: self._fetch_rounds(round_numbers, status)),
+                self._ensure_thread("rounds", lambda: self._fetch_rounds(round_numbers)),
             ):
                 thread.join(max(0.0, deadline - time.monotonic()))
         attendance, known = self._attendance, self._final_rounds
@@ -93,7 +94,7 @@ class SnapshotReader:
         except ClientError:
             self._attendance = None
 
-    def _fetch_rounds(self, round_numbers: range, status: PeerStatus) -> None:
+    def _fetch_rounds(self, round_numbers: range) -> None:
         """Read all records first, because labels can take long to arrive at a phone."""
         known = self._final_rounds = {
             number: item for number, item in self._final_rounds.items() if number in round_numbers
@@ -115,10 +116,14 @@ class SnapshotReader:
             if (labels := self._fetch_labels(number) if previous is None else previous) is None:
                 continue
             previous = self._fetch_labels(number - 1) if number > 1 else None
+            settings = self._client.get_settings(number).settings
+            is_comparable = previous is not None and (
+                self._client.get_settings(number - 1).settings.task == settings.task
+            )
             known[number] = known[number]._replace(
                 labeled_fraction=float(np.mean(labels != ABSTAIN)),
-                changed_fraction=None if previous is None else float(np.mean(labels != previous)),
-                accuracy=_read_accuracy(status, number, labels),
+                changed_fraction=float(np.mean(labels != previous)) if is_comparable else None,
+                accuracy=_read_accuracy(settings, number, labels),
             )
 
     def _fetch_labels(self, round_number: int) -> Vector | None:
@@ -131,8 +136,8 @@ class SnapshotReader:
             return None
 
 
-def _read_accuracy(status: PeerStatus, round_number: int, labels: Vector) -> FleetAccuracy | None:
-    if not status.has_accuracy_probes:
+def _read_accuracy(settings: Settings, round_number: int, labels: Vector) -> FleetAccuracy | None:
+    if not settings.has_accuracy_probes:
         return None
-    averaged_labels = labels[-status.averaged_probe_count :]
-    return decode_accuracy(round_number, averaged_labels, status.class_count)
+    averaged_labels = labels[settings.first_averaged_probe :]
+    return decode_accuracy(round_number, averaged_labels, settings.class_count)

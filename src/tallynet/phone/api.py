@@ -28,6 +28,7 @@ from tallynet.phone.running_phone import RunningPhone
 from tallynet.phone.session import Session
 from tallynet.phone.status import adapt_status, build_offline_status
 from tallynet.phone.task_files import read_task_part
+from tallynet.phone.transport import BodyCounters
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, MAXIMUM_TASK_FILE_BYTES, Settings
 from tallynet.protocol.interface import Cause, VoteResult, VoteState
 from tallynet.protocol.records.registry import build_registry
@@ -77,6 +78,7 @@ _Result = TypeVar("_Result")
 
 class PhoneRoutes:
     def __init__(self, directory: PeerDirectory) -> None:
+        self.counters = BodyCounters()
         self._directory = directory
         self._index, self._settings = directory.config.member.index, directory.genesis.settings
         status = build_offline_status(
@@ -284,7 +286,9 @@ class PhoneRoutes:
     async def _get_metrics(self, _: Request) -> Response:
         from tallynet.runtime.api.metrics import render_status_metrics  # as for a peer
 
-        return Response(render_status_metrics(await self._fetch_status()), PROMETHEUS_TYPE)
+        status, counters = await self._fetch_status(), self.counters
+        body = render_status_metrics(status, counters.sent_bytes, counters.received_bytes)
+        return Response(body, PROMETHEUS_TYPE)
 
     async def _get_genesis(self, _: Request) -> Response:
         return Response(self._directory.genesis.encoded, MESSAGEPACK_TYPE)

@@ -16,7 +16,7 @@ from tallynet.phone.platform import (
     ServerError,
 )
 from tallynet.phone.state import PhoneState
-from tallynet.phone.transport import HttpsTransport
+from tallynet.phone.transport import BodyCounters, HttpsTransport
 from tallynet.runtime.tasks import run_in_thread
 from tallynet.voter_protocol.statements import ServerList
 
@@ -26,10 +26,10 @@ _Result = TypeVar("_Result")
 class BlockingHost:
     """No coroutine of it ever suspends, so it works inside and outside of an event loop."""
 
-    def __init__(self, directory: PhoneDirectory) -> None:
+    def __init__(self, directory: PhoneDirectory, counters: BodyCounters | None = None) -> None:
         self.random: random.Random = random.SystemRandom()  # the shared one may be seeded
         self._directory = directory
-        self._transport = HttpsTransport(directory.host)
+        self._transport = HttpsTransport(directory.host, counters)
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
         try:
@@ -70,8 +70,13 @@ class BlockingHost:
 class EventLoopHost(BlockingHost):
     """After an exception of a task or of a write, the phone's memory may be ahead of its disk."""
 
-    def __init__(self, directory: PhoneDirectory, notify_progress: Callable[[], None]) -> None:
-        super().__init__(directory)
+    def __init__(
+        self,
+        directory: PhoneDirectory,
+        notify_progress: Callable[[], None],
+        counters: BodyCounters | None = None,
+    ) -> None:
+        super().__init__(directory, counters)
         self.failure: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         self._notify_progress = notify_progress
         self._tasks: set[asyncio.Task[None]] = set()

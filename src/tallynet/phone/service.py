@@ -58,7 +58,7 @@ async def serve_phone(directory: PeerDirectory, report_start: Callable[[], None]
 
 async def _run_phone(files: PhoneDirectory, routes: PhoneRoutes) -> None:
     credentials, state = await _load_phone(files)
-    with contextlib.closing(EventLoopHost(files, routes.notify_progress)) as host:
+    with contextlib.closing(EventLoopHost(files, routes.notify_progress, routes.counters)) as host:
         host.write_state(state)  # a disk that has failed must work again before the phone does
         routes.attach_phone(phone := RunningPhone(host, credentials, state, files.archive), host)
         phone.start_tasks()

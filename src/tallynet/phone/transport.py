@@ -7,6 +7,7 @@ import socket
 import ssl
 import threading
 import urllib.parse
+from dataclasses import dataclass
 from http import HTTPStatus
 
 from tallynet.phone.platform import (
@@ -32,12 +33,19 @@ READ_TIMEOUT_SECONDS, MAX_READ_BYTES = 120.0, 2**30
 _MAX_ERROR_BYTES = 500
 
 
+@dataclass
+class BodyCounters:
+    sent_bytes: int = 0
+    received_bytes: int = 0
+
+
 class HttpsTransport:
     """Keeps its connections to the last server open. Several threads can use it at once."""
 
-    def __init__(self, source_host: str = "") -> None:
+    def __init__(self, source_host: str = "", counters: BodyCounters | None = None) -> None:
         """It connects from `source_host`, if that is an address of this machine."""
         self._source_host = source_host
+        self._counters = counters or BodyCounters()
         self._lock = threading.Lock()
         self._endpoint: tuple[str, bytes] | None = None
         self._idle: list[_Connection] = []
@@ -72,6 +80,8 @@ class HttpsTransport:
         finally:
             with self._lock:
                 self._exchanges.remove(exchange)
+                self._counters.sent_bytes += len(request.body or b"") if exchange.status else 0
+                self._counters.received_bytes += len(exchange.content)
                 if exchange.is_alive():
                     exchange.cancel_request()
                 elif exchange.is_complete and endpoint == self._endpoint and not self._is_closed:

@@ -39,7 +39,7 @@ def _plot_accuracy_by_language(axes: Axes, report: Report) -> None:
         values = [report.language_accuracy[method][language] for language in languages]
         offsets = positions + (index - 1) * 0.27
         bars = axes.bar(offsets, values, 0.27, color=style.color, label=style.label)
-        axes.bar_label(bars, fmt="{:.0%}", fontsize=6, rotation=90, padding=2)
+        axes.bar_label(bars, fmt="{:.1%}", fontsize=6, rotation=90, padding=2)
     counts = report.language_peer_counts
     axes.set_xticks(positions, [f"{name}\n{counts.get(name, 0)}" for name in languages])
     axes.margins(y=0.12)
@@ -99,7 +99,11 @@ _CHARTS: list[tuple[str, str, Callable[[Axes, Report], None]]] = [
         "From a phone's vote to its labels, on loopback. Includes the wait for the last voter.",
         _plot_time_to_labels,
     ),
-    ("Bytes per peer", "TCP payload between peers, from each peer's /metrics.", _plot_traffic),
+    (
+        "Bytes per peer",
+        "TCP payload between always-on peers, and the HTTP bodies of a sleeping phone.",
+        _plot_traffic,
+    ),
 ]
 
 

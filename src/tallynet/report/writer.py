@@ -34,12 +34,14 @@ def compute_costs(report: Report) -> Costs:
     durations = [seconds for summary in report.rounds for seconds in summary.seconds_to_labels]
     intermittent = set(report.sleep.intermittent_peers if report.sleep else ())
     phones = [item for item in report.traffic if item.peer in intermittent] or report.traffic
+    always_on = [item.sent_bytes for item in report.traffic if item.peer not in intermittent]
+    gateway_bytes = sum(item.received_bytes for item in phones) if intermittent else 0
     return Costs(
         fmean(traffic.sent_bytes for traffic in phones),
         fmean(traffic.received_bytes for traffic in phones),
         median(durations),
         max(durations),
-        fmean(item.sent_bytes for item in report.traffic if item.peer not in intermittent),
+        (sum(always_on) + gateway_bytes) / len(always_on),
     )
 
 

@@ -43,6 +43,7 @@ from tallynet.runtime.keys import derive_tunnel_key
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.pace import COMPARED_ROUND_COUNT, PaceMonitor
+from tallynet.runtime.pause_file import PauseFile, read_unix_offset
 from tallynet.runtime.storage import Storage
 from tallynet.runtime.transfer_monitor import SlowTransfer
 from tallynet.runtime.transport import Transport
@@ -128,7 +129,8 @@ class Driver(PeerDriver):
         self._may_discard = may_discard
         self._contact_writer = ContactWriter(directory)
         self._archive_cleaner = ArchiveCleaner(directory.state_path)
-        self._pace_monitor = PaceMonitor()
+        self._pause_file = PauseFile(directory.state_path)
+        self._pace_monitor = PaceMonitor(self._pause_file.read_pause())
         self._is_flush_scheduled = False
         self._is_collection_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
@@ -156,6 +158,7 @@ class Driver(PeerDriver):
         if self.shared_port is not None:
             self.shared_port.close()
         self._contact_writer.close()
+        self._pause_file.close()
         self._archive_cleaner.close()
         if self._timer is not None:
             self._timer.cancel()
@@ -203,7 +206,7 @@ class Driver(PeerDriver):
         """A peer that is excluded or cannot write has no connections, so it may be behind."""
         has_files = self._check_files()
         status = self.requests.get_status()
-        self._pace_monitor.record_status(status, time.time())
+        self._pace_monitor.record_status(status, time.monotonic())
         if not has_files:
             status = replace(status, first_missing_round=1)
         elif self._lacks_gateway and status.first_missing_round is None:
@@ -240,7 +243,9 @@ class Driver(PeerDriver):
 
     def describe_pace(self) -> Pace:
         spans = self.requests.list_round_spans(COMPARED_ROUND_COUNT)
-        return self._pace_monitor.describe_pace(self.requests.opened_time, spans)
+        return self._pace_monitor.describe_pace(
+            self.requests.opened_time, spans, read_unix_offset()
+        )
 
     def find_last_erased_round(self) -> int:
         """Return the last round up to which `state/` has no vote of another peer."""
@@ -305,7 +310,8 @@ class Driver(PeerDriver):
         if not self.stopped.done() and self._check_files():
             self._storage.retry_checkpoint()
             self._contact_writer.save_servers(self.peer.registry)
-            self._pace_monitor.record_status(self.requests.get_status(), time.time())
+            self._pace_monitor.record_status(self.requests.get_status(), time.monotonic())
+            self._pause_file.save_pause(self._pace_monitor.pause)
             self._loop.call_later(FILE_CHECK_INTERVAL_SECONDS, self._watch_files)
 
     def _deliver_frame(self, sender: int, frame: bytes) -> None:

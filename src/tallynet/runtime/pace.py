@@ -1,6 +1,7 @@
 """Observes when the open round advances, so that a status can tell a wait from a stall."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from tallynet.protocol.chain.round_records import RoundSpan
 from tallynet.protocol.interface import Status
@@ -15,8 +16,19 @@ STALL_ROUND_COUNT = 2
 STALL_VOTE_COUNT = 1_000
 
 
+class Pause(NamedTuple):
+    """The counts of the open round have been these since `start_time`."""
+
+    counts: tuple[int, ...]  # the round, the attempt, the votes and the confirmations
+    start_time: float
+
+
 class PaceMonitor:
-    def __init__(self) -> None:
+    """Its times are of a monotonic clock, so a step of the time of day changes no duration."""
+
+    def __init__(self, pause: Pause | None = None) -> None:
+        """`pause` is the last one that an earlier process has observed."""
+        self.pause = pause
         self._round_number: int | None = None
         self._vote_count = 0
         self._confirmation_count = 0
@@ -26,11 +38,25 @@ class PaceMonitor:
         self._estimator: QuorumEstimator | None = None  # of the confirmations
 
     def record_status(self, status: Status, now: float) -> None:
-        """Only a rise above the round's highest count is an advance: a new height recounts."""
-        progress = status.progress
         if status.state != "ready":  # it has not observed the round meanwhile
             self._last_advance_time = now
             return
+        self._record_advance(status, now)
+        progress, advance_time = status.progress, self._last_advance_time or now
+        if progress.reachable_count is None:  # nor does it know the counts yet
+            return
+        numbers = (status.last_final_round + 1, status.attempt, progress.vote_count)
+        counts = (*numbers, progress.confirmation_count or 0)
+        if self.pause is not None and self.pause.counts == counts:
+            self._last_advance_time = advance_time = min(advance_time, self.pause.start_time)
+            if self._last_vote_time is not None:
+                self._last_vote_time = min(self._last_vote_time, advance_time)
+        if self.pause is None or counts >= self.pause.counts or counts[0] < self.pause.counts[0]:
+            self.pause = Pause(counts, advance_time)
+
+    def _record_advance(self, status: Status, now: float) -> None:
+        """Only a rise above the round's highest count is an advance: a new height recounts."""
+        progress = status.progress
         if self._round_number != status.last_final_round + 1:
             is_first = self._round_number is None
             self._round_number, self._last_advance_time = status.last_final_round + 1, now
@@ -50,17 +76,23 @@ class PaceMonitor:
         if progress.confirmation_count > self._confirmation_count:
             self._confirmation_count, self._last_advance_time = progress.confirmation_count, now
 
-    def describe_pace(self, opened_time: float | None, spans: Sequence[RoundSpan]) -> Pace:
-        """`spans` are those of the last final rounds."""
+    def describe_pace(
+        self, opened_time: float | None, spans: Sequence[RoundSpan], unix_offset: float = 0.0
+    ) -> Pace:
+        """`spans` are of the last final rounds. `unix_offset` converts a time to a Unix time."""
+
+        def convert_time(time: float | None) -> float | None:
+            return None if time is None else time + unix_offset
+
         stall_limits = [
             span.seconds * min(STALL_ROUND_COUNT, STALL_VOTE_COUNT / max(1, span.vote_count))
             for span in spans
         ]
         return Pace(
             opened_time,
-            self._last_vote_time,
-            self._last_advance_time,
+            convert_time(self._last_vote_time),
+            convert_time(self._last_advance_time),
             max(MIN_STALL_SECONDS, *stall_limits) if stall_limits else None,
-            self._target_time,
-            None if self._estimator is None else self._estimator.estimated_time,
+            convert_time(self._target_time),
+            convert_time(None if self._estimator is None else self._estimator.estimated_time),
         )

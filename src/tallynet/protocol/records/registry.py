@@ -167,15 +167,18 @@ class Registry:
     ) -> str | None:
         """Like `find_shortfall`, for the counts of the registered participants."""
         if vote_count < (quorum := self.compute_quorum(settings)):
-            peers = format_count(len(self.members), "peer")
-            verb = "has" if vote_count == 1 else "have"
-            return f"{vote_count:,} of {peers} {verb} voted; the quorum is {quorum:,}"
+            return describe_missing_votes(vote_count, len(self.members), quorum)
         for cohort in self.cohorts if settings.cohort_minimum_percent else ():
             minimum = self.compute_cohort_minimum(cohort, settings)
             if (vote_count := count_cohort_votes(cohort)) < minimum:
                 votes = format_count(vote_count, "vote")
                 return f"cohort {cohort!r} has {votes}; its minimum is {minimum:,}"
         return None
+
+
+def describe_missing_votes(vote_count: int, peer_count: int, quorum: int) -> str:
+    peers, verb = format_count(peer_count, "peer"), "has" if vote_count == 1 else "have"
+    return f"{vote_count:,} of {peers} {verb} voted; the quorum is {quorum:,}"
 
 
 @lru_cache(maxsize=2)

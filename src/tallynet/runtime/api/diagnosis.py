@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tallynet.consensus.quorum import count_required_confirmations
 from tallynet.formatting import format_duration, format_peers
 from tallynet.protocol.interface import Cause, Status
+from tallynet.protocol.records.progress import Progress
 from tallynet.runtime.api.bodies import Health, PeerStatus
 
 WAITING_CAUSES = frozenset[Cause]({"waiting_for_votes", "waiting_for_intermittent_peers"})
@@ -89,6 +90,14 @@ def attach_diagnosis(status: PeerStatus, unix_time: float) -> PeerStatus:
     return replace(status, **diagnose_status(status, unix_time)._asdict())
 
 
+def record_newer_progress(status: PeerStatus, progress: Progress, unix_time: float) -> PeerStatus:
+    """`progress` has the proposer's count, which reaches a status only some seconds later."""
+    pace = status.pace
+    if progress.vote_count > status.progress.vote_count:
+        pace = replace(pace, last_vote_time=unix_time, last_advance_time=unix_time)
+    return replace(status, progress=progress, pace=pace)
+
+
 def explain_status(status: Status) -> str:
     """Return the reason and its remedy, as the end of a sentence."""
     return f"{status.progress.reason}. {REMEDIES[status.cause]}"
@@ -127,7 +136,7 @@ def _forecast_votes(status: PeerStatus, unix_time: float) -> tuple[str, float | 
     if (quorum_time := progress.estimated_quorum_time) is None:
         if status.always_on_count >= progress.quorum:
             return "", None
-        return "Too few votes have arrived recently to estimate when the quorum is reached.", None
+        return "The votes so far give no estimate of when the quorum is reached.", None
     duration = format_duration(abs(quorum_time - unix_time))
     if quorum_time < unix_time:
         return f"Votes have slowed down: the quorum was expected {duration} ago.", None

@@ -29,10 +29,11 @@ def render_metrics(driver: Driver) -> bytes:
     return generate_latest(registry)
 
 
-def render_status_metrics(status: PeerStatus) -> bytes:
+def render_status_metrics(status: PeerStatus, sent_bytes: int, received_bytes: int) -> bytes:
     """Return those that a phone has."""
     registry = CollectorRegistry()
     registry.register(_StatusCollector(status))
+    registry.register(_PhoneTrafficCollector(sent_bytes, received_bytes))
     ProcessCollector(registry=registry)
     return generate_latest(registry)
 
@@ -116,6 +117,18 @@ class _StatusCollector(Collector):
             yield _describe_accuracy(status.accuracy)
         description = "Final rounds of the network."
         yield CounterMetricFamily("tallynet_final_rounds", description, status.last_final_round)
+
+
+class _PhoneTrafficCollector(Collector):
+    def __init__(self, sent_bytes: int, received_bytes: int) -> None:
+        self._counters = (
+            ("sent_bytes", "HTTP bodies sent to gateways.", sent_bytes),
+            ("received_bytes", "HTTP bodies received from gateways.", received_bytes),
+        )
+
+    def collect(self) -> Iterator[Metric]:
+        for name, description, value in self._counters:
+            yield CounterMetricFamily(f"tallynet_{name}", description, value)
 
 
 class _PeerCollector(Collector):

@@ -1,8 +1,9 @@
 """Estimates when votes that arrive over hours will complete the quorum.
 
 Each peer without a vote is assumed to vote at one constant rate, so their number decays
-exponentially. The rate is measured over the second half of the observed time. That leaves out the
-peers that were online when the round opened, and the reports that a new proposer receives at once.
+exponentially. The rate is measured over the second half of the observed time, or for longer if that
+has too few votes. That leaves out the peers that were online when the round opened, and the reports
+that a new proposer receives at once.
 See journal/decisions/target-participation.md.
 """
 
@@ -33,6 +34,9 @@ class QuorumEstimator:
         if not samples or now > samples[-1][0] + SAMPLE_INTERVAL_FRACTION * observed_seconds:
             samples.append((now, vote_count))
         while len(samples) > 1 and samples[1][0] <= now - observed_seconds / 2:
+            is_initial = samples[0][0] < self._start_time + MIN_WINDOW_SECONDS
+            if not is_initial and vote_count - samples[1][1] < MIN_WINDOW_VOTE_COUNT:
+                break
             samples.popleft()
         if vote_count == self._vote_count:
             return
