@@ -158,6 +158,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Half of the timeouts, one health record and one request](decisions/timeouts.md)
 - [One tolerated loss](decisions/tolerated-loss.md)
 - [Transport and process](decisions/transport.md)
+- [What closing a round depends on, and where a successor gets it](decisions/unknown-means-wait.md)
 - [Servers keep the connections of phones that vanish silently](decisions/vanished-phones.md)
 - [The cost of a visit](decisions/visits.md)
 - [A denial of a phone's vector is a promise for the round](decisions/vote-denials.md)
@@ -215,8 +216,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [clients-1: one flipped bit changed a phone's labels](bugs/clients-1-flipped-bit-changes-labels.md)
 - [clients-2: a running phone served replaced labels from its archive](bugs/clients-2-replaced-labels-in-the-archive.md)
 - [clients-3: an announced task fills a phone's disk](bugs/clients-3-task-file-fills-the-disk.md)
+- [clients-4: a round closed while a phone was uploading its vote](bugs/clients-4-round-closes-during-upload.md)
 - [clients-5: a phone was stranded on a recovery's list](bugs/clients-5-stranded-between-lists.md)
 - [clients-6: old labels never arrived over a link that breaks](bugs/clients-6-old-labels-never-resume.md)
+- [clients-8: a repeated receipt ended a phone's resubmission](bugs/clients-8-repeated-receipt-ends-resubmission.md)
 - [clients-9: a truncated answer counted as an empty one (also outside-10)](bugs/clients-9-truncated-answer-read-as-empty.md)
 - [clients-10: labels that had returned were reported as lost](bugs/clients-10-returned-labels-reported-lost.md)
 - [clients-11: the backup of a phone lacked its labels](bugs/clients-11-backup-omits-labels.md)
@@ -236,6 +239,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [core-2: erased votes stayed readable in the database file](bugs/core-2-erased-votes-in-pages.md)
 - [core-3: a superseded sum of one vote outlived the erasure](bugs/core-3-superseded-sum-keeps-vote.md)
 - [core-4: a slow backup postponed the erasure until the next commit](bugs/core-4-backup-postpones-erasure.md)
+- [core-5: a forgotten checkpoint ended the round](bugs/core-5-checkpoint-becomes-final.md)
 - [core-6: an idle network with one cell never erased its votes](bugs/core-6-idle-network-keeps-votes.md)
 - [core-21: a repaired database hid the loss of a task's file](bugs/core-21-salvage-hides-lost-task-file.md)
 - [core-22: one unreadable blob file made a tally unreadable on every peer](bugs/core-22-unreadable-blob-blocks-reads.md)
@@ -282,6 +286,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [gateway-3: an inquiry denied a vector that was counted](bugs/gateway-3-inquiry-denies-a-counted-vector.md)
 - [gateway-5: a gateway with a full disk served a stale state](bugs/gateway-5-full-disk-serves-stale-state.md)
 - [gateway-6: a vote for a denied vector got 503 until the next decision](bugs/gateway-6-vote-after-an-inquiry-hangs.md)
+- [gateway-7: a presence that was not held lasted 4 s instead of 10](bugs/gateway-7-presence-lapses-early.md)
 - [gateway-8: valid votes got 413 around a task switch](bugs/gateway-8-valid-vote-is-too-large.md)
 - [gateway-9: a phone's permission opened a tally to another reader](bugs/gateway-9-permission-of-a-phone-opens-a-tally.md)
 - [gateway-10: refused requests switched the task](bugs/gateway-10-refused-request-reports-readiness.md)
@@ -292,6 +297,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [guards-4: unread labels took 1.7 GB of a gateway](bugs/guards-4-unread-labels-fill-memory.md)
 - [guards-5: after 1,000 orders, nothing could be revoked or recovered](bugs/guards-5-order-limit.md)
 - [guards-6: the keys of removed servers stopped all signing](bugs/guards-6-keys-of-removed-servers-stop-signing.md)
+- [guards-7: each presence scanned all running phones](bugs/guards-7-presence-scans-all-phones.md)
 - [hang-1: a round with its quorum stays open after the always-on peers restart](bugs/hang-1-restart-leaves-round-open.md)
 - [hang-2: a proposer that is one height behind stalls every peer](bugs/hang-2-lagging-proposer.md)
 - [hang-3: a counting holder behind a path MTU black hole stalls the round](bugs/hang-3-mtu-black-hole.md)
@@ -373,10 +379,12 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-820: changing absences starve a server's removal](bugs/hang-820-changing-absences-starve-a-removal.md)
 - [hang-900: a sum that a checkpoint had omitted waited for the whole delay again](bugs/hang-900-omitted-sum-waits-again.md)
 - [hang-901: a round with a connected quorum waited for half of the servers without limit](bugs/hang-901-recovered-vote-waits-for-most-servers.md)
+- [history-1, gateway-4: a new proposer closed the round without a running phone](bugs/history-1-new-proposer-omits-running-phone.md)
 - [history-2: a vector that got 409 was counted after a delayed request](bugs/history-2-refused-vector-counts-after-a-delayed-request.md)
 - [history-3: a second recovery named too late a round](bugs/history-3-second-recovery-names-too-late-a-round.md)
 - [history-4, history-5: a holder's crashes made an abort give up intact votes](bugs/history-4-holder-stops-count-as-failed-recoveries.md)
 - [history-6: one server ended a round without the votes of the others](bugs/history-6-holders-behind-other-peers.md)
+- [history-7: `quorum_time` restarted with the proposer](bugs/history-7-quorum-time-restarts.md)
 - [history-8, clients-7: a running phone kept the attempt and the proof of a replaced chain](bugs/history-8-attempt-of-a-replaced-chain.md)
 - [history-9: `already_voted` became `round_closed`](bugs/history-9-already-voted-becomes-round-closed.md)
 - [history-10: a step of the time of day caused or hid a stall](bugs/history-10-clock-step-falsifies-health.md)
@@ -491,6 +499,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [limits-8: the end of the retention did unbounded work in one event](bugs/limits-8-expiry-in-one-event.md)
 - [mass-1: the fastest 30% took a tally that had "full redundancy"](bugs/mass-1-fastest-servers-hold-everything.md)
 - [mass-2: with several cells, returned servers held no votes](bugs/mass-2-returned-servers-hold-no-votes.md)
+- [mass-3: a returned outbound-only voter was known only to its lost leaders](bugs/mass-3-returned-voter-is-not-awaited.md)
+- [mass-4: an abort listed a running voter as absent](bugs/mass-4-abort-omits-idle-voter.md)
 - [mass-5: a second dropout aborted the attempt](bugs/mass-5-second-dropout-aborts.md)
 - [mass-6: three losses of acknowledged votes that had not been traced](bugs/mass-6-votes-lost-in-leads.md)
 - [min-1: a cut-off 20% of the registry finalized the open round](bugs/min-1-minority-finalizes.md)
@@ -510,6 +520,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [operator-5: phones ignored a recovery's list that reused a sequence](bugs/operator-5-reused-list-sequence.md)
 - [operator-6: after a killed recovery, no list was published](bugs/operator-6-killed-recovery-publishes-no-list.md)
 - [operator-8: a recovery with an old ledger left all gateways silent](bugs/operator-8-old-ledger-skips-the-list.md)
+- [operator-9: a restarted proposer listed voters as not voted](bugs/operator-9-attendance-lacks-votes.md)
 - [operator-11: a recovery could not repeat a removal that had needed `--confirm-loss`](bugs/operator-11-recovery-drops-removal-options.md)
 - [operator-12: a recovery's list needed servers that the chain lacked](bugs/operator-12-recovery-lists-unregistered-servers.md)
 - [operator-13: a phone of 0.2.0 never registered after a replacement of the servers](bugs/operator-13-key-sent-to-removed-server.md)
@@ -522,7 +533,9 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [operator-22: a slow backup had neither the votes nor their sum](bugs/operator-22-slow-backup-lacks-sum.md)
 - [operator-23: a recovery applied a settings order that the network had refused](bugs/operator-23-recovery-applies-a-refused-order.md)
 - [operator-24: a backup copied a damaged blob](bugs/operator-24-backup-copies-damaged-blob.md)
+- [operator-25: orders waited for the whole straggler timeout](bugs/operator-25-straggler-wait-delays-orders.md)
 - [operator-26: a network without phones could not lower two settings after replacing its servers](bugs/operator-26-replaced-servers-block-orders.md)
+- [operator-27: `--not-voted` listed a voter that had gone offline](bugs/operator-27-offline-voter-listed-as-not-voted.md)
 - [operator-28: a refused removal blocked the phone's ticket and every import with its key](bugs/operator-28-refused-removal-revokes-the-key.md)
 - [ops-1: revoking a duplicate removed the registered device](bugs/ops-1-revoking-duplicate-removes-other.md)
 - [ops-2: `keys rotate` replaced a link to the operator key](bugs/ops-2-rotation-replaces-link.md)
@@ -693,5 +706,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-570: a wiped phone answered `already_voted` to the vector that was counted](bugs/vote-570-wiped-phone-refuses-its-counted-vector.md)
 - [vote-571: a phone refused a vector that it had sent, and the round counted it](bugs/vote-571-phone-refused-a-vector-that-it-had-sent.md)
 - [vote-701: a lost answer to a presence request leaves a running phone out](bugs/vote-701-lost-presence-answer-ends-the-lease.md)
+- [vote-702: a paused gateway cost a running phone its timely vote](bugs/vote-702-paused-gateway-costs-a-timely-vote.md)
+- [vote-703: a takeover at the straggler timeout lost a timely vote](bugs/vote-703-takeover-at-the-straggler-timeout.md)
 - [vote-763: a corrupt vote has the intact ones of its cell abandoned](bugs/vote-763-corrupt-vote-takes-its-cell-along.md)
 - [vote-d17: two processes with one key dropped a vote in a cell of three](bugs/vote-d17-duplicated-key-in-a-cell-of-three.md)

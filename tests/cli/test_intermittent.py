@@ -100,6 +100,24 @@ def test_any_server_shows_the_current_votes_and_the_missing_phones(tmp_path, fre
         run_command("cluster", "stop", directory)
 
 
+def test_voter_that_has_gone_offline_is_not_listed_as_without_a_vote(tmp_path, free_ports):
+    create_network(tmp_path, free_ports, 4, 4)
+    cluster = load_cluster(directory := tmp_path / "network")
+    try:
+        run_command("cluster", "start", directory)
+        submit_votes(create_clients(cluster.select_peers([0, 3])), 1)
+        run_command("cluster", "stop", directory, "--peer", 3)
+        client = cluster.peers[0].create_client()
+        wait_until(
+            lambda: client.get_attendance(HANG_TIMEOUT_SECONDS).cohorts[""].unreachable == [3]
+        )
+        options = ("--not-voted", "--include-servers", "--format=indices")
+        output = run_command("membership", "list", directory / "peers/0000", *options)
+        assert output.split() == ["1", "2"]
+    finally:
+        run_command("cluster", "stop", directory)
+
+
 def test_phone_serves_results_expires_and_returns(tmp_path, free_ports):
     options = ("--expire-after-rounds=1", "--straggler-timeout=2")
     create_network(tmp_path, free_ports, 3, 7, *options)

@@ -33,6 +33,8 @@ from tallynet.runtime.api.bodies import MemberEntry
 from tallynet.runtime.directory import TICKET_NAME, read_genesis
 from tallynet.runtime.documents import encode_document, read_document, write_document
 
+ATTENDANCE_TIMEOUT_SECONDS = 30.0  # a new proposer first waits for the reports of the cells
+
 
 @click.group()
 def membership() -> None:
@@ -253,11 +255,12 @@ def list_members(
         >= absent_round_count
     ]
     if omits_voters:
-        cohorts = client.get_attendance().cohorts.values()
+        cohorts = client.get_attendance(ATTENDANCE_TIMEOUT_SECONDS).cohorts.values()
         absent = {index for item in cohorts for index in (*item.not_voted, *item.unreachable)}
+        absent.difference_update(*(item.unreachable_voters for item in cohorts))
         members = [member for member in members if member.index in absent]
     if omits_confirmers:
-        cohorts = client.get_attendance().cohorts.values()
+        cohorts = client.get_attendance(ATTENDANCE_TIMEOUT_SECONDS).cohorts.values()
         absent = {index for item in cohorts for index in item.not_confirmed}
         members = [member for member in members if member.index in absent]
     if (absent_round_count or omits_voters or omits_confirmers) and not includes_servers:

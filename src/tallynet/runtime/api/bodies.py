@@ -168,6 +168,7 @@ class CohortAttendance(Struct, frozen=True, kw_only=True):
     vote_count: int
     not_voted: list[int]  # without the unreachable peers
     unreachable: list[int]  # with or without a vote
+    unreachable_voters: list[int] = []  # those of `unreachable` that have a vote
     not_confirmed: list[int] = []  # while the round waits for confirmations
 
 

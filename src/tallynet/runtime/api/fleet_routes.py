@@ -96,6 +96,7 @@ class FleetRoutes:
                 vote_count=len(indices & reply.admitted),
                 not_voted=(indices - reply.admitted - reply.unreachable).build_array().tolist(),
                 unreachable=list(indices & reply.unreachable),
+                unreachable_voters=list(indices & reply.unreachable & reply.admitted),
                 not_confirmed=(indices & unconfirmed).build_array().tolist(),
             )
             for name, indices in self._peer.registry.cohorts.items()
