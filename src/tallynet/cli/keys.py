@@ -28,6 +28,7 @@ from tallynet.errors import OperatorError
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.settings_history import decode_changes
 from tallynet.runtime.documents import read_document, write_document
+from tallynet.runtime.files import is_existing_path
 
 directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)
 output_option = click.option(
@@ -147,7 +148,9 @@ def _sign_order(directory: Path, output: Path, sign: Callable[[], list[KeyOrder]
 
 
 def _read_pending_orders(directory: Path) -> list[KeyOrder]:
-    return read_ledger(directory).pending_orders if (directory / LEDGER_NAME).exists() else []
+    return (
+        read_ledger(directory).pending_orders if is_existing_path(directory / LEDGER_NAME) else []
+    )
 
 
 def _describe_order(order: KeyOrder) -> str:

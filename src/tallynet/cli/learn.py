@@ -47,7 +47,7 @@ from tallynet.learning.text_task import Vocabulary, read_text_task
 from tallynet.learning.training_loop import RoundOutcome, TrainingLoop
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
 from tallynet.runtime.directory import KEY_NAME
-from tallynet.runtime.files import lock_exclusively, replace_file
+from tallynet.runtime.files import is_existing_path, lock_exclusively, replace_file
 from tallynet.tally.vector import ABSTAIN
 
 text_option = click.option(
@@ -206,7 +206,7 @@ def train_model(
     with lock_exclusively(peer_directory / KEY_NAME, message), lock_checkpoint(target_path):
         task = read_text_task(select_task_path(task_path, target_path))
         learner, prepare_vote = create_learner(
-            model_name, task, text_path, target_path.exists(), votes_on_every_probe
+            model_name, task, text_path, is_existing_path(target_path), votes_on_every_probe
         )
         loop = TrainingLoop(
             learner,
@@ -379,7 +379,7 @@ def export_network(
 
 
 def _check_new_file(path: Path) -> None:
-    if path.exists():
+    if is_existing_path(path):
         raise OperatorError(f"{path} already exists")
     if not os.access(path.parent, os.W_OK):
         raise OperatorError(f"cannot write {path}: {path.parent} is not a writable directory")

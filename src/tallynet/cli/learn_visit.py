@@ -12,6 +12,7 @@ from tallynet.learning.task_tracker import select_task_path
 from tallynet.learning.text_task import read_text_task
 from tallynet.learning.visiting_learner import VisitingLearner
 from tallynet.phone import Outcome, Phone
+from tallynet.runtime.files import is_existing_path
 
 
 @click.command("visit")
@@ -39,7 +40,7 @@ def visit_and_learn(
     with lock_checkpoint(target_path := checkpoint_path.resolve()):
         task = read_text_task(select_task_path(task_path, target_path))
         model, prepare_vote = learn_models.create_learner(
-            model_name, task, text_path, target_path.exists(), votes_on_every_probe
+            model_name, task, text_path, is_existing_path(target_path), votes_on_every_probe
         )
         learner = VisitingLearner(model, task, peer_directory, target_path, prepare_vote)
         report = phone.run_visit(learner, timeout, backlog)

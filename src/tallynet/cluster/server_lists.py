@@ -22,7 +22,7 @@ from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.server_lists import PublishedList, iterate_lists
 from tallynet.runtime.directory import SERVER_LIST_NAME, read_genesis
-from tallynet.runtime.files import PUBLIC_FILE_MODE, lock_directory, replace_file
+from tallynet.runtime.files import PUBLIC_FILE_MODE, is_existing_path, lock_directory, replace_file
 from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import (
@@ -48,7 +48,7 @@ def read_network_keyring(genesis: Genesis, client: Client) -> Keyring:
 def load_authority(directory: Path, keyring: Keyring) -> GatewayAuthority:
     """Create one only for a network that has no server list yet."""
     path, lists = directory / AUTHORITY_KEY_NAME, keyring.server_lists
-    if not path.exists() and (lists or (directory / SERVER_LIST_NAME).exists()):
+    if not is_existing_path(path) and (lists or is_existing_path(directory / SERVER_LIST_NAME)):
         raise OperatorError(f"{directory} has no {AUTHORITY_KEY_NAME}; restore it from a backup")
     authority = GatewayAuthority(directory)
     if lists and lists[-1].content.operator_key != authority.list_key.public_key:

@@ -22,7 +22,7 @@ from tallynet.runtime.api.diagnosis import HEALTHY_CAUSES, explain_status
 from tallynet.runtime.database import DATABASE_NAME
 from tallynet.runtime.directory import STATE_NAME, read_genesis
 from tallynet.runtime.documents import parse_file
-from tallynet.runtime.files import lock_directory, replace_file, sync_directory
+from tallynet.runtime.files import is_existing_path, lock_directory, replace_file, sync_directory
 from tallynet.runtime.keys import KeyPair
 
 ENROLLMENT_KEY_NAME = "enrollment.key"
@@ -73,7 +73,7 @@ def open_signer(
     Publish a signature only after the block, so that a crash cannot leave an index unrecorded.
     The ledger first learns the decisions of `client`, or else of a running peer of `directory`.
     """
-    is_operator = needs_operator or not (directory / ENROLLMENT_KEY_NAME).exists()
+    is_operator = needs_operator or not is_existing_path(directory / ENROLLMENT_KEY_NAME)
     if is_operator:
         _require_operator_key(directory)
     with lock_directory(directory), open_phone_ledger(directory) as phones:
@@ -128,7 +128,7 @@ def _read_operator_key(directory: Path, keyring: Keyring) -> bytes:
     path = directory / OPERATOR_KEY_NAME
     # Release 0.2.0 left the new key in `directory`.
     for next_path in (locate_next_operator_key(directory), directory / NEXT_OPERATOR_KEY_NAME):
-        if next_path.exists() and (key := _read_key(next_path)).public_key == (
+        if is_existing_path(next_path) and (key := _read_key(next_path)).public_key == (
             keyring.operator_public_key
         ):
             replace_file(path, key.private_key)

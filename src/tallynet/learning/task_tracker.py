@@ -22,7 +22,7 @@ from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Learner, MigratingLearner, ScheduledLearner, State
 from tallynet.learning.learner_calls import adapt_learner, wrap_learner_errors
 from tallynet.learning.task import BaseTask, Task
-from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
+from tallynet.runtime.files import PUBLIC_FILE_MODE, is_existing_path, replace_file
 
 _NAME_LENGTH = 16
 
@@ -41,8 +41,8 @@ def select_task_path(task_path: Path, checkpoint_path: Path | None) -> Path:
     """Return the file of the checkpoint's task if the network has supplied it, else `task_path`."""
     if checkpoint_path is None or not _list_task_files(target_path := checkpoint_path.resolve()):
         return task_path
-    digest = read_task_digest(target_path) if target_path.exists() else ""
-    return path if (path := locate_task_file(target_path, digest)).exists() else task_path
+    digest = read_task_digest(target_path) if is_existing_path(target_path) else ""
+    return path if is_existing_path(path := locate_task_file(target_path, digest)) else task_path
 
 
 class TaskTracker:
@@ -51,19 +51,19 @@ class TaskTracker:
     ) -> None:
         """`learner` is not changed before `reset_learner` or `load_learner`."""
         self.task = task
-        self.steps = adapt_learner(learner, task, checkpoint_path.exists())
+        self.steps = adapt_learner(learner, task, is_existing_path(checkpoint_path))
         self.can_migrate = isinstance(learner, MigratingLearner)
         self._learner = learner
         self._checkpoint_path = checkpoint_path
         # A task that has a stored file may have been read from it. Only that file can then supply
         # it to the next process, so it counts as missing once the file is deleted.
-        is_stored = self.can_migrate and self._locate_file(task.compute_digest()).exists()
+        is_stored = self.can_migrate and is_existing_path(self._locate_file(task.compute_digest()))
         self._given_tasks = [] if is_stored else [task]
 
     def has_task(self, task_digest: str) -> bool:
         if self._find_loaded_task(task_digest) is not None:
             return True
-        return self.can_migrate and self._locate_file(task_digest).exists()
+        return self.can_migrate and is_existing_path(self._locate_file(task_digest))
 
     def add_file(self, task_digest: str, content: bytes) -> None:
         """Store the file of a published task, or raise `UnusableTaskError`."""
@@ -144,7 +144,7 @@ class TaskTracker:
 
         A later file may be that of the announced task.
         """
-        if (current := self._locate_file(task_digest)).exists():
+        if is_existing_path(current := self._locate_file(task_digest)):
             for path in _list_task_files(self._checkpoint_path):
                 if path.stat().st_mtime_ns < current.stat().st_mtime_ns:
                     path.unlink()

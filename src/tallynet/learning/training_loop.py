@@ -35,6 +35,7 @@ from tallynet.learning.task_check import check_task
 from tallynet.learning.task_periods import TaskPeriod, TaskPeriods
 from tallynet.learning.task_tracker import TaskTracker, UnusableTaskError
 from tallynet.protocol.interface import RoundRecord
+from tallynet.runtime.files import is_existing_path
 from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
 
 _logger = logging.getLogger(__name__)
@@ -138,7 +139,7 @@ class TrainingLoop:
         except OperatorError:
             self._get_last_final_round()  # a peer that is catching up may lack orders
             digests = [period.task_digest for period in self._periods.periods]
-            saved = read_task_digest(checkpoint_path) if checkpoint_path.exists() else None
+            saved = read_task_digest(checkpoint_path) if is_existing_path(checkpoint_path) else None
             if saved in digests and self._tasks.has_task(saved) and not self.task.has_digest(saved):
                 return
             if not any(map(self.task.has_digest, digests[:-1])):

@@ -19,6 +19,7 @@ from tallynet.learning.task_tracker import TaskTracker, UnusableTaskError
 from tallynet.phone.label_archive import LabelArchive
 from tallynet.protocol.genesis import Settings
 from tallynet.runtime.directory import read_genesis
+from tallynet.runtime.files import is_existing_path
 from tallynet.tally.vector import ABSTAIN
 from tallynet.voter_protocol.statements import Task
 
@@ -52,14 +53,14 @@ class VisitingLearner(LabelArchive):
         self._open_task, self._minimum_label_votes = genesis.settings.task, 1
         digest = genesis.compute_digest().hex()
         header = CheckpointHeader(type(learner).__name__, task.compute_digest(), digest, 0)
-        if checkpoint_path.exists():
+        if is_existing_path(checkpoint_path):
             header, state = self._tasks.read_checkpoint(digest, "phone")
             self._tasks.resume_learner(header, state)
         else:
             self._tasks.reset_learner()
         self._header = header
         # A later task is known only after a visit.
-        if task.has_digest(self._first_task_digest) and not checkpoint_path.exists():
+        if task.has_digest(self._first_task_digest) and not is_existing_path(checkpoint_path):
             # An order may have changed the minimum, so `compute_vote` checks that.
             check_task(
                 task, replace(genesis.settings, minimum_label_votes=task.minimum_label_votes)

@@ -6,6 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from tallynet.runtime.documents import read_document
+from tallynet.runtime.files import is_existing_path
 
 GATEWAY_CONFIG_NAME = "gateway.json"
 TLS_CERTIFICATE_NAME = "gateway.crt"  # PEM: the server's certificate, then any intermediate ones
@@ -20,4 +21,4 @@ class GatewayConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
 def read_gateway_config(peer_directory: Path) -> GatewayConfig | None:
     path = peer_directory / GATEWAY_CONFIG_NAME
-    return read_document(path, GatewayConfig) if path.exists() else None
+    return read_document(path, GatewayConfig) if is_existing_path(path) else None
