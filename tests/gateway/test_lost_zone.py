@@ -19,6 +19,7 @@ from tallynet.protocol.messages.tallying import (
     FragmentsRequest,
     RestoreRequest,
 )
+from tallynet.protocol.placement import delegation
 from tallynet.protocol.placement.placement import DEFAULT_UPLINK_KBPS
 from tallynet.protocol.services.blobs.chunks import WINDOW_SECONDS
 from tallynet.protocol.services.tallying import batch_rebuilder, fragment_store
@@ -28,6 +29,7 @@ from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tests.gateway.simulated import Fleet
 from tests.simulation.support import (
     count_sent_messages,
+    list_abort_reasons,
     read_tally,
     request_checkpoint,
     start_peers,
@@ -154,7 +156,6 @@ def test_running_sums_that_were_behind_cause_no_recount(monkeypatch):
     assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in counted_votes) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="zone-cut: no standby counts a batch for a slow holder")
 def test_running_sums_stay_abreast_although_a_holder_counts_too_slowly(monkeypatch):
     fleet, has_work = Fleet(9, PHONE_COUNT), SliceCounter._has_work
     slow_holder, *others = fleet.simulation.chain.epoch.layout.cells[0].holders
@@ -167,6 +168,25 @@ def test_running_sums_stay_abreast_although_a_holder_counts_too_slowly(monkeypat
 
     sums = [fleet.get_peer(server)._height_states._ledger_sums for server in others]
     assert max(len(item.list_awaited_heights()) for item in sums) <= 2
+
+
+@pytest.mark.parametrize("has_standby", [False, True])
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_round_ends_without_the_counts_of_a_slow_holder(monkeypatch, has_standby, has_checkpoint):
+    if not has_standby:
+        monkeypatch.setattr(delegation, "MAX_REPLICATED_VOTE_BYTES", 0)
+    fleet, has_work = Fleet(9, PHONE_COUNT), SliceCounter._has_work
+    slow_holder = fleet.simulation.chain.epoch.layout.cells[0].holders[0]
+    monkeypatch.setattr(
+        SliceCounter, "_has_work", lambda c: c._outbox._own_index != slow_holder and has_work(c)
+    )
+    fleet.submit_votes(fleet.phones[:EARLY_VOTE_COUNT], 1)
+    if has_checkpoint:
+        request_checkpoint(fleet.simulation)
+
+    finish_round(fleet, fleet.servers)
+
+    assert not list_abort_reasons(fleet.simulation)
 
 
 def test_requests_without_an_answer_are_for_a_bounded_number_of_votes(monkeypatch):

@@ -6,6 +6,7 @@ from functools import partial
 from tallynet.protocol.chain.tally_plan import TallyPlan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.placement.delegation import is_replicated
 from tallynet.protocol.records.cell_log import Admissions, compute_closed_set_checksum
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
 from tallynet.protocol.services.tallying.rebuild_window import RebuildWindow
@@ -15,6 +16,10 @@ from tallynet.protocol.services.tallying.task_jobs import Job
 from tallynet.protocol.services.tallying.task_output import Output
 from tallynet.protocol.services.tallying.task_requests import InputRequester
 from tallynet.protocol.services.tallying.vote_store import VoteStore
+
+# A holder that still has a backlog so long after a request lets the next executor count too. If
+# that one must first rebuild the slices, the backlog must also be this share of the votes.
+MAX_BACKLOG_SECONDS, MIN_REBUILT_BACKLOG_PERCENT = 1.0, 25
 
 
 class CountTasks:
@@ -31,6 +36,7 @@ class CountTasks:
         on_output: Callable[[Job, Output], None],
     ) -> None:
         self._clock = environment.clock
+        self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._detector = detector
         self._cells = store.epoch.layout.cells
@@ -83,6 +89,20 @@ class CountTasks:
                 voter, vote_id, job.task.part, job.unreachable
             )
             self._requester.refuse_if_inconclusive(job, silent_sources)
+        if self._is_overdue(job):
+            self._requester.send_refusals(job)
+
+    def _is_overdue(self, job: Job) -> bool:
+        """Only the slice's own holder refuses, so some executor always counts. It continues too."""
+        assert job.task is not None
+        cell, counter = self._cells[job.task.group], self.counters[job]
+        is_holder = cell.has_phones and cell.holders[job.task.part] == self._index
+        if not (is_holder and job.is_substitute_allowed and counter.backlog_count):
+            return False
+        has_standby = is_replicated(self._store.estimate_fragment_bytes(), cell.slice_count)
+        min_percent = 0 if has_standby else MIN_REBUILT_BACKLOG_PERCENT
+        is_large = 100 * counter.backlog_count >= min_percent * len(counter.closed_set or ())
+        return is_large and self._clock.check_deadline(job.demand_start + MAX_BACKLOG_SECONDS)
 
     def _get_counter(self, job: Job) -> SliceCounter:
         assert job.task is not None

@@ -96,6 +96,11 @@ class SliceCounter:
         self.missing_votes: dict[VoteKey, None] = {}  # of the closed set: those that are not here
         self.tally: PagedTally | None = None  # of the closed set
 
+    @property
+    def backlog_count(self) -> int:
+        """The slices that are here, and whose counting has not begun."""
+        return len(self._backlog)
+
     def add_votes(self, votes: Iterable[VoteKey]) -> None:
         """Note that this peer has received fragments of `votes`, which may be of any cell."""
         for vote in votes:

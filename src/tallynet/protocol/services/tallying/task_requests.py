@@ -1,7 +1,7 @@
 """Requests the missing inputs of a demanded job, each from its first reachable executor.
 
 An executor that cannot reach the sources of an input, although others may, *refuses* the task, and
-its consumer turns to the next executor.
+its consumer turns to the next executor. So does a holder that counts too slowly.
 """
 
 import itertools
@@ -100,7 +100,7 @@ class InputRequester:
     def handle_refusal(self, sender: int, refusal: TaskRefusal) -> None:
         for job in self._table.waiting_jobs.get(refusal.edge, []):
             if self._is_own_input(job, refusal.edge):  # it has no other source
-                self._send_refusals(job)
+                self.send_refusals(job)
             else:
                 job.requests[refusal.edge].handle_denial(sender)
             self._clock.schedule_check(self._clock.now)
@@ -114,9 +114,9 @@ class InputRequester:
             and self._store.is_search_inconclusive(silent_sources, job.unreachable)
             and self._clock.check_deadline(deadline)
         ):
-            self._send_refusals(job)
+            self.send_refusals(job)
 
-    def _send_refusals(self, job: Job) -> None:
+    def send_refusals(self, job: Job) -> None:
         for peer, edge in job.subscribers:
             if job.requests[edge].is_due(peer, (TaskRefusal, peer)):
                 self._outbox.count_mark(Mark.TASK_REFUSED)
