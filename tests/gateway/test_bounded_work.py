@@ -235,6 +235,26 @@ def test_replay_computes_the_retention_a_fixed_number_of_times_for_each_decision
     assert len(set(counts.values())) == 1
 
 
+def test_confirmation_of_an_old_round_reads_a_bounded_number_of_decisions_at_once(monkeypatch):
+    fleet, read_counts = Fleet(server_count=3, phone_count=120), Counter()
+    for index in range(4 * HEIGHTS_PER_SNAPSHOT):
+        import_phones(fleet, range(200 + index, 201 + index))
+    for round_number in range(1, 6):
+        fleet.run_round(round_number)
+    history, read_decision = fleet.get_peer(0)._history, History.read_decision
+    history._get_final_ledger.cache_clear()
+
+    def count_read(reader, height):
+        read_counts[reader, fleet.simulation.scheduler.now] += 1
+        return read_decision(reader, height)
+
+    monkeypatch.setattr(History, "read_decision", count_read)
+    reply = fleet.send_request(phone := fleet.phones[0], 0, phone.build_confirmation(1))
+
+    assert reply.statement.is_counted and any(reply.statement.vote_id)
+    assert max(read_counts.values()) <= 2 * HEIGHTS_PER_SNAPSHOT
+
+
 def test_start_reads_no_archived_vote_ids_unless_a_row_is_lost(work):
     fleet = run_round_of_many_heights()
     rows = fleet.simulation.nodes[0].storage.tables[Table.VOTE_IDS]

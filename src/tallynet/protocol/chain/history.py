@@ -206,6 +206,10 @@ class History:
         first, stop = bisect.bisect(starts, heights.start), bisect.bisect(starts, heights.stop)
         return [start - 1 for start in starts[first:stop]]
 
+    def get_attempt(self, round_number: int) -> int:
+        """Return `Ledger.attempt` of a final or open round, without reading a decision."""
+        return 1 + len(self.list_abort_heights(round_number))
+
     def list_batch_heights(self, round_number: int) -> list[int]:
         """Return the heights whose closed sets the round's ledger has outside its sum."""
         batches = self.get_ledger(round_number).batches
@@ -246,6 +250,16 @@ class History:
         if round_number == self._ledger.round_number:
             return self._ledger
         return self._get_final_ledger(round_number, self._later_heights.get(round_number, ()))
+
+    def needs_replay(self, round_number: int) -> bool:
+        """Return whether `get_ledger` of that final round can read many decisions."""
+        heights = self.list_heights(round_number)
+        return not self._snapshots.is_near(heights[0], heights[-1])
+
+    def replay_step(self, round_number: int) -> None:
+        """Read a few of them. Repeated calls end `needs_replay`."""
+        heights = self.list_heights(round_number)
+        self._snapshots.replay_step(round_number, heights[0], heights[-1])
 
     def find_final_sum(self, round_number: int) -> Sum | None:
         """Return the stored tally of a final, retained round, once a decision has recorded it."""

@@ -144,7 +144,7 @@ class ChainView:
         if (vote_id := self.vote_ids.fetch_vote_id(round_number, voter)) in (None, NO_VOTE_ID):
             return None
         assert vote_id is not None
-        attempt = self._history.get_ledger(round_number).attempt
+        attempt = self._history.get_attempt(round_number)
         return self.build_receipt(round_number, attempt, voter, vote_id)
 
     def fetch_participation(self, round_number: int, voter: int) -> Participation | None:

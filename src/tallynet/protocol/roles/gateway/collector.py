@@ -181,7 +181,7 @@ class CertificateCollector:
             attempt = (
                 decoded.attempt
                 if isinstance(decoded, Receipt)
-                else self._history.get_ledger(number).attempt
+                else self._history.get_attempt(number)
             )
             collection.vote_ids = ((number, attempt, decoded.voter, decoded.vote_id),)
         if len(collection.signatures) < server_list.quorum:

@@ -42,6 +42,7 @@ class VoteIdIndex:
         self._interval_end_time = -math.inf
         self._loaded_counts: dict[int, int] = {}  # by height: the voters loaded in that interval
         self._deferred: dict[int, tuple[int, int]] = {}  # by height: a round and a voter
+        self._replays: dict[int, int] = {}  # by old round whose ledger is awaited: a voter
 
     @property
     def first_round(self) -> int:
@@ -69,7 +70,7 @@ class VoteIdIndex:
             return True
         history, (position, count) = self._history, self._progress
         if history.height == self._indexed_height:
-            return False
+            return self._replay_next_decisions()
         round_number = history.get_decision(history.height - 1).round_number
         ledger = history.get_ledger(round_number)
         batches = ledger.summed_batches + ledger.batches
@@ -79,7 +80,17 @@ class VoteIdIndex:
             self._indexed_height = history.height
         elif len(voters := batches[count].voters) >= MIN_PRELOADED_ID_COUNT:
             self.fetch_vote_id(round_number, voters.get_lowest())
-        return count < len(batches)
+        return count < len(batches) or bool(self._replays or self._deferred)
+
+    def _replay_next_decisions(self) -> bool:
+        """Return whether an old round's ledger was awaited."""
+        if not self._replays:
+            return False
+        if self._history.needs_replay(number := next(iter(self._replays))):
+            self._history.replay_step(number)
+        else:
+            self.fetch_vote_id(number, self._replays.pop(number))
+        return True
 
     def fetch_vote_id(self, round_number: int, voter: int) -> bytes | None:
         """Return None while it is being fetched. The round is the open one, or decided.
@@ -88,6 +99,10 @@ class VoteIdIndex:
         """
         if (cached_id := self.old_ids.find_vote_id(round_number, voter)) is not None:
             return cached_id
+        if round_number < self.first_round and self._history.needs_replay(round_number):
+            self._replays[round_number] = voter
+            self._clock.schedule_check(self._clock.now)
+            return None
         if voter not in (ledger := self._history.get_ledger(round_number)).voters:
             return NO_VOTE_ID
         if vote_id := self._reported_ids.get((round_number, ledger.attempt, voter)):
