@@ -7,19 +7,23 @@ from tallynet.protocol.chain.tally_plan import TallyPlan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.delegation import is_replicated
+from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, compute_closed_set_checksum
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
 from tallynet.protocol.services.tallying.rebuild_window import RebuildWindow
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
-from tallynet.protocol.services.tallying.slice_counter import SliceCounter
+from tallynet.protocol.services.tallying.slice_counter import (
+    SliceCounter,
+    estimate_counting_nanoseconds,
+)
 from tallynet.protocol.services.tallying.task_jobs import Job
 from tallynet.protocol.services.tallying.task_output import Output
 from tallynet.protocol.services.tallying.task_requests import InputRequester
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
-# A holder that still has a backlog so long after a request lets the next executor count too. If
-# that one must first rebuild the slices, the backlog must also be this share of the votes.
-MAX_BACKLOG_SECONDS, MIN_REBUILT_BACKLOG_PERCENT = 1.0, 25
+# A holder measures its rate for this long. It lets the next executor count too if its backlog would
+# take that much longer than that one needs: nothing, or this multiple of counting all slices.
+MAX_BACKLOG_SECONDS, REBUILD_COST_FACTOR = 1.0, 2
 
 
 class CountTasks:
@@ -48,6 +52,7 @@ class CountTasks:
         self._window = window
         self._on_output = on_output
         self.counters: dict[Job, SliceCounter] = {}  # of the unfinished jobs
+        self._first_backlogs: dict[int, tuple[float, int]] = {}  # by cell index: a time, the slices
         self._accepted_sets: dict[int, Admissions] = {}  # by cell index: the first closed log
 
     @property
@@ -99,10 +104,21 @@ class CountTasks:
         is_holder = cell.has_phones and cell.holders[job.task.part] == self._index
         if not (is_holder and job.is_substitute_allowed and counter.backlog_count):
             return False
-        has_standby = is_replicated(self._store.estimate_fragment_bytes(), cell.slice_count)
-        min_percent = 0 if has_standby else MIN_REBUILT_BACKLOG_PERCENT
-        is_large = 100 * counter.backlog_count >= min_percent * len(counter.closed_set or ())
-        return is_large and self._clock.check_deadline(job.demand_start + MAX_BACKLOG_SECONDS)
+        now, count = self._clock.now, counter.backlog_count
+        start_time, start_count = self._first_backlogs.setdefault(cell.index, (now, count))
+        if count > start_count:  # lost slices have arrived
+            start_time, start_count = self._first_backlogs[cell.index] = (now, count)
+        if not self._clock.check_deadline(start_time + MAX_BACKLOG_SECONDS):
+            return False
+        seconds = MAX_BACKLOG_SECONDS + self._estimate_substitute_seconds(cell, counter)
+        return count * (now - start_time) > (start_count - count) * seconds
+
+    def _estimate_substitute_seconds(self, cell: Cell, counter: SliceCounter) -> float:
+        if is_replicated(byte_count := self._store.estimate_fragment_bytes(), cell.slice_count):
+            return 0.0
+        probe_count = self._store.epoch.settings.probe_count // cell.slice_count
+        nanoseconds = estimate_counting_nanoseconds(byte_count, probe_count)
+        return REBUILD_COST_FACTOR * len(counter.closed_set or ()) * nanoseconds / 1e9
 
     def _get_counter(self, job: Job) -> SliceCounter:
         assert job.task is not None
