@@ -57,9 +57,8 @@ def test_checker_knows_the_positions_of_the_decision_fields():
     assert DECISION_FIELDS.items() <= positions.items()
 
 
-def test_recorded_history_violates_only_the_rule_that_its_release_broke():
-    """Its round 8 lacks a running phone that voted through a paused gateway."""
-    assert find_violated_rules(HISTORY, lambda history: None) == {"running_voter_missing"}
+def test_recorded_history_violates_no_rule():
+    assert find_violated_rules(HISTORY, lambda history: None) == set()
 
 
 @pytest.mark.parametrize("rule", MUTATIONS)

@@ -10,11 +10,12 @@ from benchmarks.harness.workload import compute_quorum
 
 ZERO_ID = bytes(20).hex()
 _COMMON_ERRORS = {(429, "rate_limited"), (503, "overloaded"), (503, "unavailable")}
-_SIGNED_ERRORS = {*_COMMON_ERRORS, (403, "not_registered"), (403, "revoked"), (408, "timeout")}
+_READ_ERRORS = {*_COMMON_ERRORS, (403, "revoked")}  # reads are signed too
+_SIGNED_ERRORS = {*_READ_ERRORS, (403, "not_registered"), (408, "timeout")}
 # What a valid request may get while no fault exceeds the bounds.
 DOCUMENTED_ERRORS = {
-    "state": _COMMON_ERRORS,
-    "task": {*_COMMON_ERRORS, (404, "unknown_task"), (404, "missing_task_file")},
+    "state": _READ_ERRORS,
+    "task": {*_READ_ERRORS, (404, "unknown_task"), (404, "missing_task_file")},
     "enrollment": _SIGNED_ERRORS,
     "confirmation": _SIGNED_ERRORS,
     "vote": {*_SIGNED_ERRORS, (409, "round_not_open"), (409, "round_closed"), (409, "wrong_task")},
