@@ -29,3 +29,7 @@ Let the servers return to a snapshot from before round r opened, with the regist
 After the rollback, let all of that majority sleep. The servers' disks and every message that they receive are now exactly those of a run in which J never existed, and the same members of R sleep.
 In that run the round must become final, if enough others confirm. So any rule that makes progress there also finalizes here. The bound is therefore: the snapshot has the registry with which the round opened.
 Beyond it, a phone that returns finds the other result and stops, and its evidence stops the gateways.
+
+## Cost in the simulator
+
+Seed 2125 on `adf54c34` stalled: its connected core was a bare quorum only with a phone that had just returned. That is the price of this rule, so the liveness phases now also give the core a quorum of the opening registry.

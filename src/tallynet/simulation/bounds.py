@@ -3,13 +3,13 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Final
 from tallynet.protocol.records.serialization import decode_value
-from tallynet.simulation.chain import compute_acceptor_quorum
+from tallynet.simulation.chain import compute_acceptor_quorum, compute_minimum
 from tallynet.simulation.scenario import DiskModel
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
@@ -78,6 +78,26 @@ class FaultBounds:
             len(with_disk) >= (len(acceptors) + 1) // 2 + margin
             and any(self._simulation.nodes[peer].member.is_dialable for peer in peers)
         )
+
+    def find_needed_confirmers(self, core: PeerSet) -> PeerSet:
+        """Return peers that count for an unconfirmed round, if `core` is no quorum of them.
+
+        They include the phones that the round expires. After a join, those with which the round
+        has opened count by themselves too.
+        """
+        chain, number = self._chain, self._simulation.confirmations.last_confirmed_round + 1
+        if (final := chain.finals.get(number)) is None:
+            return NO_PEERS
+        peers = chain.epoch.registry.indices | final.expired_phones & chain.epoch.registry.expired
+        opening = chain.get_epoch(chain.list_attempt_heights(number, 1)[0]).registry
+        groups = [peers] if final.expired_phones else []
+        if peers - opening.indices and opening.has_intermittent_peers:
+            groups.append(peers & opening.indices)
+        percent = chain.epoch.settings.quorum_percent
+        lacking = (
+            item for item in groups if len(item & core) < compute_minimum(len(item), percent)
+        )
+        return next(lacking, NO_PEERS)
 
     def _can_certify(self, peers: PeerSet, height: int) -> bool:
         """Phones need a quorum of the server list. A wiped server signs once it is renewed."""

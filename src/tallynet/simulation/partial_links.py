@@ -76,10 +76,15 @@ class PartialLinks:
     def _extend_core(self) -> bool:
         simulation, previous = self._simulation, self._core
         while not self._bounds.can_decide(self._core, simulation.chain.epoch.height):
-            peer = self._random.choice(list(simulation.registered - self._core))
-            self._core |= PeerSet.from_indices([peer])
-            self._restore_peer(peer)
+            self._add_to_core(simulation.registered)
+        while peers := self._bounds.find_needed_confirmers(self._core):
+            self._add_to_core(peers)
         return self._core != previous
+
+    def _add_to_core(self, candidates: PeerSet) -> None:
+        peer = self._random.choice(list(candidates - self._core))
+        self._core |= PeerSet.from_indices([peer])
+        self._restore_peer(peer)
 
     def _impair_peer(self, peer: int, pattern: _Pattern) -> None:
         random = self._random

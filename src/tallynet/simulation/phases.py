@@ -186,7 +186,7 @@ class Phases:
         simulation = self._simulation
         while (height := self._find_undecidable_height()) is not None:
             self._add_to_core(simulation.chain.get_epoch(height).registry.indices)
-        while peers := self._find_needed_confirmers():
+        while peers := self._bounds.find_needed_confirmers(self._core):
             self._add_to_core(peers)
 
     def _add_to_core(self, candidates: PeerSet) -> None:
@@ -197,18 +197,6 @@ class Phases:
         for cut in [cut for cut in simulation.network.cuts if peer in cut.sources]:
             simulation.network.remove_cut(cut)
         simulation.nodes[peer].start_process()
-
-    def _find_needed_confirmers(self) -> PeerSet:
-        """Return the peers that count for an unconfirmed round, if the core is no quorum of them.
-
-        They include the phones that the round expires.
-        """
-        chain, confirmations = self._simulation.chain, self._simulation.confirmations
-        if (final := chain.finals.get(confirmations.last_confirmed_round + 1)) is None:
-            return NO_PEERS
-        peers = chain.epoch.registry.indices | final.expired_phones & chain.epoch.registry.expired
-        quorum = compute_minimum(len(peers), chain.epoch.settings.quorum_percent)
-        return peers if final.expired_phones and len(peers & self._core) < quorum else NO_PEERS
 
     def _find_undecidable_height(self) -> int | None:
         """Return a height that the core has yet to pass, and for which it is no quorum."""
