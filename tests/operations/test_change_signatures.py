@@ -105,9 +105,13 @@ def test_large_request_with_one_unsigned_change_is_discarded(simulation):
     removals = [*sign_unused_removals(LARGE_COUNT), UNSIGNED_REMOVAL]
     request = ChangeRequest(simulation.chain.epoch.height, [], removals)
 
+    reasons = []
+    simulation.hooks.on_violation[:] = [reasons.append]
+
     deliver_message(simulation, get_status(simulation, 0).proposer, request)
 
     assert_registry_is_unchanged(simulation)
+    assert "the change of peer 4 is not signed" in reasons[0]
 
 
 @pytest.mark.parametrize("signed_count", [0, LARGE_COUNT])
@@ -115,6 +119,7 @@ def test_proposal_with_an_unsigned_change_is_refused_and_not_applied(simulation,
     epoch = simulation.chain.epoch
     decision = build_decision(simulation, [*sign_unused_removals(signed_count), UNSIGNED_REMOVAL])
     accept = Accept(Ballot(1_000, SENDER, 0), 0, (encode_proposal(Proposal(decision)),))
+    simulation.hooks.on_violation.clear()
 
     for peer in PEERS[1:]:
         node = epoch.layout.get_node(peer)

@@ -187,7 +187,10 @@ def test_fold_of_another_tally_than_the_final_one_is_not_recorded(monkeypatch):
     simulation = start_fleet()
     run_round(simulation, PEERS)
     monkeypatch.setattr(task_output, "hash_digests", lambda digests: digests[0])
+    reasons = []
+    simulation.hooks.on_violation[:] = [reasons.append]
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert "the fold of round 1 has" in reasons[0]
     assert simulation.count_marks()[Mark.TALLY_DIGEST_MISMATCH] and not list_sums(simulation)
 
 

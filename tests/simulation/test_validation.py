@@ -2,13 +2,16 @@
 
 import pytest
 
+from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Accept, Ballot, Log, Reply
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.relay import RelayReply, RelayRequest
 from tallynet.protocol.records.decision import Abort, Decision, Final, Proposal, encode_proposal
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.replication.acceptors import MAX_BALLOT_COUNTER
 from tallynet.simulation.reference import hash_integers
+from tallynet.simulation.violation import ViolationError
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import parse_vector
 from tests.simulation.support import (
@@ -36,7 +39,12 @@ def test_acceptor_refuses_a_final_below_the_quorum():
         simulation.scheduler.advance_time(1)
         return simulation.ledger.heights[2].decision_acceptors[decision.compute_hash()]
 
+    reasons = []
+    simulation.hooks.on_violation[:] = [reasons.append]
     assert propose_final(participant_count=2, ballot_counter=100) == set()
+    assert reasons == [
+        "peer 0: the proposal for height 2 is invalid: 2 of 5 peers have voted; the quorum is 3"
+    ]
     assert simulation.count_marks()[Mark.PROPOSAL_REFUSED] == 1
     assert propose_final(participant_count=3, ballot_counter=101) == {0}
 
@@ -62,3 +70,15 @@ def test_promise_with_a_malformed_log_is_a_protocol_error(entries):
     message = RelayReply(epoch.height, 0, False, reply, PeerSet(), True, poll_number=poll_number)
     with pytest.raises(RemoteProtocolError, match="exactly one proposal"):
         deliver_message(simulation, epoch.layout.ranked[0], process.index, message)
+
+
+def test_invalid_message_of_the_peer_itself_fails_the_simulation():
+    simulation = start_network(5)
+    process, epoch = simulation.nodes[0].process, simulation.chain.epoch
+    prepare = Leader(Ballot(MAX_BALLOT_COUNTER + 1, 0, 0), epoch.layout.fleet_rule, Log()).prepare
+    request = RelayRequest(2, epoch.layout.get_node(0), prepare, NO_PEERS)
+
+    with pytest.raises(ViolationError, match="RelayRequest of peer 0 is invalid: the ballot"):
+        process.peer._outbox.send_message(0, request)
+        process.request_flush()
+        simulation.scheduler.advance_time(1)

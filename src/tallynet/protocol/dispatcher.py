@@ -1,6 +1,5 @@
 """Passes a message to its handler, if its height fits and its sender is authorized."""
 
-import contextlib
 from collections import deque
 from collections.abc import Callable
 from typing import Any
@@ -65,8 +64,11 @@ class Dispatcher:
 
     def dispatch_stored_message(self, sender: int, message: Message) -> None:
         """Handle a message for whose error no connection can be closed any more."""
-        with contextlib.suppress(RemoteProtocolError):
+        try:
             self.dispatch_message(sender, message)
+        except RemoteProtocolError as error:
+            subject = f"the {type(message).__name__} of peer {sender}"
+            self._outbox.report_violation(f"{subject} is invalid: {error}")
 
     def dispatch_early_messages(self) -> None:
         """Call this after the height has changed."""

@@ -22,6 +22,8 @@ class PeerDriver(ABC):
         self._deadline = self._timer_deadline = math.inf
 
     def _apply_effects(self, effects: Effects) -> None:
+        for reason in effects.violations:
+            self._report_violation(reason)
         if effects.write_batch is not None:
             self._start_write(effects.write_batch)
         if effects.has_progress:
@@ -81,3 +83,6 @@ class PeerDriver(ABC):
 
     @abstractmethod
     def _report_progress(self) -> None: ...
+
+    @abstractmethod
+    def _report_violation(self, reason: str) -> None: ...

@@ -106,6 +106,7 @@ class Effects(Struct):
     trailers: set[int]
     # Each with its callback, for `Peer.handle_job_result`.
     jobs: Sequence[tuple[Job, Callable[[Any], None]]] = ()
+    violations: Sequence[str] = ()  # see `Outbox.report_violation`
 
 
 class VoteState(enum.Enum):

@@ -394,6 +394,9 @@ class Driver(PeerDriver):
     def _connect_peer(self, peer: int) -> None:
         self.transport.connect_peer(peer)
 
+    def _report_violation(self, reason: str) -> None:
+        log_warning("invariant_violated", reason=reason)
+
     def _report_progress(self) -> None:
         self._progress.set()
         self._progress.clear()

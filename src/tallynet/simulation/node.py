@@ -33,6 +33,10 @@ _MAX_IMMEDIATE_TIMEOUT_COUNT = 200
 _Result = TypeVar("_Result")
 
 
+def _raise_violation(reason: str) -> None:
+    raise ViolationError("invariant", reason)
+
+
 @dataclass
 class Hooks:
     """The listeners for what processes do. Links, clients, checks and faults register here."""
@@ -49,6 +53,7 @@ class Hooks:
     on_progress: list[Callable[["Process"], object]] = field(default_factory=list)
     on_answer: list[Callable[["Process", int, str], None]] = field(default_factory=list)
     on_phone_write: list[Callable[["Process"], None]] = field(default_factory=list)
+    on_violation: list[Callable[[str], None]] = field(default_factory=lambda: [_raise_violation])
     on_note: list[Callable[[str], None]] = field(default_factory=list)
 
     def add_note(self, text: str) -> None:
@@ -321,6 +326,11 @@ class Process(PeerDriver):
 
     def _read_time(self) -> float:
         return self.clock.read_time()
+
+    def _report_violation(self, reason: str) -> None:
+        if not self.node.is_diverged:
+            for listener in self._hooks.on_violation:
+                listener(f"peer {self.index}: {reason}")
 
     def _report_progress(self) -> None:
         if (registry := self.peer.registry) is not self._saved_registry:

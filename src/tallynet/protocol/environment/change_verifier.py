@@ -73,6 +73,7 @@ class ChangeVerifier:
         get_keyring: Callable[[], Keyring],
     ) -> None:
         self._clock = environment.clock
+        self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._get_height = get_height
         self._get_keyring = get_keyring
@@ -148,8 +149,10 @@ class ChangeVerifier:
             return
         del self._jobs[key]
         if height == self._get_height():
-            with contextlib.suppress(RemoteProtocolError):  # its connection is no longer known
+            try:
                 callback()
+            except RemoteProtocolError as error:  # its connection is no longer known
+                self._outbox.report_violation(f"a message with changes is invalid: {error}")
 
     def _list_unverified(self, claims: Sequence[Claim]) -> list[Claim]:
         unverified = []

@@ -31,6 +31,12 @@ class Outbox(Protocol):
 
     def count_mark(self, mark: Mark) -> None: ...
 
+    def report_violation(self, reason: str) -> None:
+        """Report something that no correct peer causes, and for which no connection is closed.
+
+        The runtime logs `reason`, and a simulation fails.
+        """
+
 
 class PeerOutbox:
     """The `Outbox`, with the methods that only `Peer` calls."""
@@ -43,12 +49,14 @@ class PeerOutbox:
         self._connections: list[int] = []
         self._trailers: set[int] = set()
         self._jobs: list[tuple[Job, Callable[[Any], None]]] = []
+        self._violations: list[str] = []
         self._has_progress = False
 
     @property
     def has_effects(self) -> bool:
         has_messages = self._messages or self._local_messages
-        return bool(has_messages or self._connections or self._jobs or self._has_progress)
+        has_reports = self._has_progress or self._violations
+        return bool(has_messages or self._connections or self._jobs or has_reports)
 
     def send_message(self, peer: int, message: Message) -> None:
         if peer == self._own_index:
@@ -73,6 +81,9 @@ class PeerOutbox:
     def count_mark(self, mark: Mark) -> None:
         self.marks[mark] += 1
 
+    def report_violation(self, reason: str) -> None:
+        self._violations.append(reason)
+
     def take_local_message(self) -> Message | None:
         return self._local_messages.popleft() if self._local_messages else None
 
@@ -84,4 +95,6 @@ class PeerOutbox:
         self._trailers = set()
         if self._jobs:
             effects.jobs, self._jobs = self._jobs, []
+        if self._violations:
+            effects.violations, self._violations = self._violations, []
         return effects

@@ -135,7 +135,9 @@ class FleetAcceptor(DurableAcceptor):
             if self._verified is None or entry != self._verified.entry:
                 proposal = decode_proposal(entry)
                 self._verified = _VerifiedEntry(entry, proposal, self._verify_proposal(proposal))
-        except (msgspec.DecodeError, RemoteProtocolError):
+        except (msgspec.DecodeError, RemoteProtocolError) as error:
+            subject = f"the proposal for height {self._epoch.height}"
+            self._outbox.report_violation(f"{subject} is invalid: {error}")
             return False
         return True
 

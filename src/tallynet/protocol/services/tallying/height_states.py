@@ -207,6 +207,10 @@ class HeightStates:
             expected_digest = outcome.tally_digest
         if (output.voter_count, digest) != (len(ledger.voters), expected_digest):
             self._environment.outbox.count_mark(Mark.TALLY_DIGEST_MISMATCH)
+            self._environment.outbox.report_violation(
+                f"the fold of round {ledger.round_number} has {output.voter_count} votes and the "
+                f"digest {digest.hex()}; expected {len(ledger.voters)} and {expected_digest.hex()}"
+            )
             return None
         identity = (ledger.round_number, ledger.attempt, count_batches(ledger))
         return Manifest(*identity, output.voter_count, ledger.checksum, output.parts)
