@@ -65,4 +65,21 @@ uploads in the larger networks; without it, nothing changed.
 **Cost and limit.** A fast server without a rate waits one round trip, once in the life of its process. A rate that is registered too high is not probed.
 
 With 12 peers and 5 servers at 128 kbit/s, a stated rate of 100 Mbit/s costs 43 uploads for 7, and 224 s for 106 s (simulated). Probing a stated rate too was rejected: the first large message of every delegate would wait a
-round trip, or a timeout if its holder has just failed. That case of `test_each_voter_uploads_once_to_thin_servers_with_a_stated_rate` is expected to fail.
+round trip, or a timeout if its holder has just failed. The next section limits that cost.
+
+## The overstated rate is fixed
+
+A server whose stated rate is not thin now probes as one without a rate does, but only if its next fragment exceeds TCP's initial window of 14.6 KB. Smaller fragments are paced by the stated rate, as before,
+so a large fleet neither waits nor probes. Simulated at 128 kbit/s with a stated 100 Mbit/s; uploads and seconds:
+
+| peers, servers | before | a probe that nothing waits for | waiting for it (kept) |
+| --- | --- | --- | --- |
+| 12, 5 | 43, 224 (the figure above) | 18, 108 | 7, 110 |
+| 9, 4 | not run | 10, 110 | 5, 104 |
+| 16, 7 | not run | 24, 114 | 9, 90 |
+
+Without the wait, the first vote still fills the queue for 12 s. Probing fragments of every size was rejected: after one slow pong, small messages would give no second sample, and the server would stay throttled.
+
+**Cost.** In cells of few holders, a server with a stated rate waits one round trip, or one timeout if that holder has just failed, once in the life of its process. It was not run on real processes.
+
+**Test.** All cases of `test_each_voter_uploads_once_to_thin_servers_with_a_stated_rate` are ordinary tests.

@@ -65,12 +65,7 @@ def test_thin_uplinks_carry_each_fragment_once_and_keep_their_quorum(peer_count,
     assert simulation.wait_for_round(1, 1).counted.keys() == set(peers)
 
 
-OVERSTATED_RATE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hang-6: a server paces by its stated rate"
-)
-
-
-@pytest.mark.parametrize("stated_kbps", [128, pytest.param(100_000, marks=OVERSTATED_RATE)])
+@pytest.mark.parametrize("stated_kbps", [128, 2_000, 100_000])
 def test_each_voter_uploads_once_to_thin_servers_with_a_stated_rate(stated_kbps):
     simulation = start_thin_network(12, 5, stated_kbps)
     counts = count_sent_messages(simulation)

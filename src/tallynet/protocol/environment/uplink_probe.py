@@ -1,4 +1,4 @@
-"""Finds out whether an uplink without a registered rate is thin, before data fills its queue.
+"""Finds out whether an uplink that is not registered as thin is so, before data fills its queue.
 
 Nothing overtakes data that has left this process. On a thin uplink, unpaced fragments would delay
 its pongs by up to a minute, and other peers would suspect it. So the first large message goes

@@ -131,18 +131,20 @@ class FragmentSender:
             return
         now = self._clock.now
         kbps: float = self._member.uplink_kbps
-        probe = None if kbps else self._detector.uplink
         # Left to TCP, the fragments would delay a thin uplink's receipts and pongs by minutes.
         is_thin = has_low_bandwidth(self._member)
+        # A stated rate may be too high, which only large fragments turn into a long queue.
+        next_items = next(iter((self._queue or self._replica_queue).values()))
+        next_fragments = [d.fragments[i] for d, i in next_items]
+        is_trusted = kbps and (is_thin or len(next_fragments[0]) <= INITIAL_WINDOW_BYTES)
+        probe = None if is_trusted else self._detector.uplink
         if probe is not None and 0 < probe.kbps < LOW_BANDWIDTH_KBPS:
             kbps, is_thin = probe.kbps / UPLINK_FRACTION, True  # it is the rate of the messages
         # A measurement of `MAX_KBPS` is only a lower bound.
         seconds_per_byte = 0 if kbps in (0, MAX_KBPS) else 8 / 1000 / UPLINK_FRACTION / kbps
         max_bytes = INITIAL_WINDOW_BYTES if seconds_per_byte else MAX_MESSAGE_BYTES
         burst_seconds = SHORT_BURST_SECONDS
-        if self._idle_time <= now and is_worth_batching(
-            [d.fragments[i] for d, i in next(iter((self._queue or self._replica_queue).values()))]
-        ):
+        if self._idle_time <= now and is_worth_batching(next_fragments):
             burst_seconds = max(BURST_SECONDS, BURST_BYTES * seconds_per_byte)
         self._idle_time = max(self._idle_time, now)
         while (
