@@ -4,6 +4,8 @@ Such a server has returned to holders or keepers that need it, has a new disk, o
 that only a fold protects. While one counts as wiped, moved servers do too.
 """
 
+from functools import cached_property
+
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.current_keepers import find_required_keepers
@@ -18,6 +20,8 @@ from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Checkpoint, Fin
 
 # Of decisions. Partial links that last cost about one checkpoint in this many rounds.
 MAX_LOOKBACK_COUNT = 64
+# Renewals of other servers double the delay only this often, so that a long round loses little.
+MAX_SHARED_BACKOFF_COUNT = 4
 
 
 class ReturnedServers:
@@ -29,6 +33,7 @@ class ReturnedServers:
         self._epoch = history.epoch
         self._start_time = self._clock.now
         self._renewal_counts: dict[PeerSet, int] = {}  # by value of `peers`
+        self._is_urgent = False  # whether one of `peers` is wiped or degraded
 
     @property
     def is_renewal_due(self) -> bool:
@@ -45,6 +50,8 @@ class ReturnedServers:
         if returned and not has_most_holders(layout, responders.members):
             returned = NO_PEERS
         self.peers = returned if is_complete else self.peers | returned
+        is_urgent = bool(returned & (responders.wiped | degraded))
+        self._is_urgent = is_urgent or (self._is_urgent and not is_complete)
 
     def _compute_delay(self) -> float:
         """The delay doubles with each earlier renewal of the same servers that has not helped."""
@@ -53,7 +60,19 @@ class ReturnedServers:
         is_aborted = self._epoch.attempt > 1 and self._epoch.height == self._epoch.attempt_height
         if is_aborted and self.peers <= self._epoch.layout.absent:
             count += 1  # the last abort may have excluded them for their partial links
+        if not self._is_urgent:
+            count = max(count, min(self._round_renewal_count, MAX_SHARED_BACKOFF_COUNT))
         return self._timing.checkpoint_delay_seconds * 2.0 ** (count - 1) if count else 0
+
+    @cached_property
+    def _round_renewal_count(self) -> int:
+        """With many partial links, each poll reaches other servers, so no set repeats."""
+        heights = self._history.list_heights(self._epoch.round_number)
+        earlier = range(heights.start, self._epoch.height)[-MAX_LOOKBACK_COUNT:]
+        outcomes = (self._history.get_decision(height).outcome for height in earlier)
+        return sum(
+            isinstance(item, Checkpoint) and bool(item.returned_servers) for item in outcomes
+        )
 
     def _count_futile_renewals(self) -> int:
         """Count these servers' renewals since a `Final` last listed them all as reachable.
