@@ -247,6 +247,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [core-24: a power loss emptied a copied directory, with a final round](bugs/core-24-copied-directory-is-not-synced.md)
 - [design-5: an exception in a phone's read or job ended the gateway](bugs/design-5-read-of-a-phone-ends-its-gateway.md)
 - [design-6: each inquiry reloaded every unsummed height on every server](bugs/design-6-inquiry-reloads-every-height.md)
+- [design-9: a broken invariant left no reason, and failed no simulation](bugs/design-9-broken-invariants-leave-no-reason.md)
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
@@ -521,6 +522,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [operator-6: after a killed recovery, no list was published](bugs/operator-6-killed-recovery-publishes-no-list.md)
 - [operator-8: a recovery with an old ledger left all gateways silent](bugs/operator-8-old-ledger-skips-the-list.md)
 - [operator-9: a restarted proposer listed voters as not voted](bugs/operator-9-attendance-lacks-votes.md)
+- [operator-10, pages-7: lists of absent peers named the wrong ones](bugs/operator-10-returned-phone-listed-as-absent.md)
 - [operator-11: a recovery could not repeat a removal that had needed `--confirm-loss`](bugs/operator-11-recovery-drops-removal-options.md)
 - [operator-12: a recovery's list needed servers that the chain lacked](bugs/operator-12-recovery-lists-unregistered-servers.md)
 - [operator-13: a phone of 0.2.0 never registered after a replacement of the servers](bugs/operator-13-key-sent-to-removed-server.md)
@@ -608,6 +610,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [pages-5: a restart hid a stall for a whole period](bugs/pages-5-restart-hides-a-stall.md)
 - [pilot-1: new phones that ship the announced task stop the rounds](bugs/pilot-1-new-phones-with-the-announced-task.md)
 - [pilot-2: a visit votes text that its user has deleted](bugs/pilot-2-visit-votes-deleted-text.md)
+- [pilot-3: a mistyped removal locked out a future phone](bugs/pilot-3-removal-of-an-unissued-index.md)
 - [pilot-4: a cohort minimum waits for servers that never vote](bugs/pilot-4-cohort-minimum-waits-for-servers.md)
 - [reports-1: an accepted URL disconnected phones](bugs/reports-1-url-published-as-typed.md)
 - [reports-2: an enrollment key installed an obsolete server list](bugs/reports-2-enrollment-key-obsolete-list.md)

@@ -10,7 +10,7 @@ The pace monitor kept Unix times, and the diagnosis subtracted them from the pre
 
 ## Fix
 
-The monitor keeps monotonic times. A status converts them with the present offset, so the API keeps its Unix times.
+The monitor keeps monotonic times. A status converts them with the present offset, so the API keeps its Unix times. A running phone judged its gateway's times by its own clock; the status now has `read_time`, which the diagnosis uses.
 
 ## Cost
 

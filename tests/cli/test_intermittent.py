@@ -8,13 +8,17 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.client import RoundNotOpenError
+from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.enrollment import Certificates
+from tallynet.cluster.launcher import run_cluster
 from tallynet.cluster.manifest import load_cluster
+from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.embedding import EmbeddedPeer
 from tallynet.phone import api, reads
 from tallynet.phone.failover import Failover
 from tallynet.phone.platform import ServerError
 from tallynet.phone.registration import KeyRegistration
+from tallynet.protocol.genesis import Settings
 from tallynet.runtime.api.exchange import Response, build_json_response
 from tallynet.runtime.api.npz_format import decode_npz
 from tallynet.runtime.directory import load_peer_directory
@@ -23,8 +27,11 @@ from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.statements import ServerList
 from tests.cli.networks import create_network
 from tests.cluster.support import (
+    CLASS_COUNT,
     HANG_TIMEOUT_SECONDS,
+    PROBE_COUNT,
     create_clients,
+    generate_vote,
     run_command,
     submit_votes,
     wait_until,
@@ -337,3 +344,39 @@ def test_phone_joins_the_parts_of_a_tally_for_a_client_that_reads_it_whole(tmp_p
         assert (status, list(decode_npz(content).counts)) == (200, [5] * probe_count)
     finally:
         run_command("cluster", "stop", directory)
+
+
+def test_absence_of_a_phone_counts_from_its_return(tmp_path, free_ports):
+    create_network(tmp_path, free_ports, 3, 4, "--expire-after-rounds=1", "--straggler-timeout=0")
+    cluster = load_cluster(directory := tmp_path / "network")
+    servers = create_clients(cluster.select_peers(range(3)))
+    try:
+        run_command("cluster", "start", directory, *(f"--peer={index}" for index in range(3)))
+        round_number = 0
+        while not servers[0].get_members().expired:
+            submit_votes(servers, round_number := round_number + 1)
+            servers[0].get_record(round_number, HANG_TIMEOUT_SECONDS)
+        run_command("cluster", "start", directory, "--peer=3")
+        cluster.peers[3].create_client().submit_vote(
+            round_number + 1, generate_vote(round_number + 1, 3), HANG_TIMEOUT_SECONDS
+        )
+
+        options = ("--absent-rounds=1", "--format=indices")
+        assert run_command("membership", "list", directory / "peers/0000", *options) == ""
+        assert servers[0].get_members().members[3].first_round == round_number + 1
+    finally:
+        run_command("cluster", "stop", directory)
+
+
+def test_non_voting_server_is_not_listed_as_without_a_vote(tmp_path, free_ports):
+    roster = [
+        RosterEntry(LOOPBACK_HOST, free_ports[index], free_ports[-1 - index], non_voting=not index)
+        for index in range(4)
+    ]
+    settings = Settings(probe_count=PROBE_COUNT, class_count=CLASS_COUNT)
+    with run_cluster(create_cluster(tmp_path / "network", roster, settings)) as cluster:
+        submit_votes(create_clients(cluster.select_peers([1])), 1)
+        client = cluster.peers[0].create_client()
+        wait_until(lambda: client.get_attendance(HANG_TIMEOUT_SECONDS).cohorts[""].vote_count)
+        wait_until(lambda: not client.get_attendance().cohorts[""].unreachable)
+        assert client.get_attendance().cohorts[""].not_voted == [2, 3]

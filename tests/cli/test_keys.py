@@ -144,3 +144,18 @@ def test_order_of_a_replaced_key_is_refused(create_running_cluster):
     submit_orders(cluster)
     run_command("keys", "rotate", "backup", "--output", "orders.json")
     assert "not signed with the current operator key" in submit_orders(cluster, exit_code=1)
+
+
+def test_removal_of_an_index_that_a_key_has_not_issued_is_refused(create_running_cluster):
+    cluster = create_running_cluster(2)
+    add_key(cluster, capacity=3)
+    submit_orders(cluster)
+    run_command("membership", "revoke", cluster.directory, 3, "--output", "removals.json")
+    submit = ("membership", "submit", cluster.get_peer_directory(cluster.peers[0]), "removals.json")
+    client = cluster.peers[0].create_client()
+
+    assert "no device is registered as peer 3" in run_command(*submit, exit_code=1)
+    assert client.get_members().removed == []
+
+    assert "No device was registered as peer 3" in run_command(*submit, "--allow-unregistered")
+    assert client.get_members().removed == [3]

@@ -16,6 +16,7 @@ from tallynet.protocol.interface import CohortParticipation
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.roles.proposer.quorum_estimator import QuorumEstimator
 from tallynet.runtime.api.bodies import Attendance, CohortAttendance, Pace
+from tallynet.runtime.api.diagnosis import diagnose_status
 from tests.cluster.support import wait_until
 from tests.operations.large_snapshot import NOW, OPEN_ROUND, build_large_snapshot
 
@@ -114,3 +115,9 @@ def test_estimate_remains_while_the_votes_become_rarer():
     for vote_count, time in enumerate([0, 11, 14, 18, 23, 29, 36, 60, 100]):
         estimator.record_vote_count(vote_count, time)
     assert estimator.estimated_time > 100
+
+
+def test_health_does_not_depend_on_the_clock_of_a_phone_that_passes_it_on():
+    pace = replace_fields(STALLED_PACE, read_time=NOW - 890)
+    status = build_large_snapshot(pace=pace).status
+    assert diagnose_status(status, NOW).health == "healthy"

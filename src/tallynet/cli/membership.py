@@ -22,8 +22,10 @@ from tallynet.cluster.enrollment import Certificates, create_request, install_ce
 from tallynet.cluster.removals import (
     PROPOSAL_WARNING,
     find_unavailable_peers,
+    find_unregistered_indices,
     list_stranded_enrollment_keys,
     list_stranded_peers,
+    require_issued_indices,
     submit_batch,
 )
 from tallynet.cluster.signing import sign_removals, sign_requests
@@ -137,7 +139,16 @@ def revoke_certificates(
 @click.option(
     "--timeout", type=SECONDS, default=180.0, help="Longest wait for the network's decision."
 )
-def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -> None:
+@click.option(
+    "--allow-unregistered",
+    "allows_unregistered",
+    is_flag=True,
+    help="Also revoke an enrollment key's indices that no device has registered, such as that of "
+    "an unused ticket. A device that gets such an index later cannot join.",
+)
+def submit_removals(
+    peer_directory: Path, removals_path: Path, timeout: float, allows_unregistered: bool
+) -> None:
     """Submit signed REMOVALS through the running peer of PEER_DIRECTORY.
 
     It succeeds once a decision has applied or recorded each of them.
@@ -145,6 +156,9 @@ def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -
     removals = read_document(removals_path, list[Removal])
     client = Client.from_peer_directory(peer_directory)
     listing, indices = client.get_members(), {removal.index for removal in removals}
+    unregistered = find_unregistered_indices(listing, indices)
+    if not allows_unregistered:
+        require_issued_indices(listing, unregistered)
     first_peer_count = len(read_genesis(peer_directory).members)
     unavailable = find_unavailable_peers(client, listing)
     members, keys = listing.members, listing.enrollment_keys
@@ -169,6 +183,8 @@ def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -
     leaving = submit_batch(client, removals, listing, timeout)
     if applied_count := len(indices) - len(leaving):
         click.echo(f"The network has applied {format_count(applied_count, 'removal')}.")
+    if unregistered:
+        click.echo(f"No device was registered as {format_peers(unregistered)}, and none can be.")
     if leaving:
         click.echo(
             f"Submitted {format_count(len(leaving), 'removal')}, which a decision has recorded; "
@@ -251,7 +267,7 @@ def list_members(
         member
         for member in listing.members
         # After a join during the wait for confirmations, `first_round` is `last_final_round` + 2.
-        if max(0, listing.last_final_round - (member.last_round or member.first_round - 1))
+        if max(0, listing.last_final_round - max(member.last_round or 0, member.first_round - 1))
         >= absent_round_count
     ]
     if omits_voters:

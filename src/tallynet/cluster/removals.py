@@ -78,6 +78,23 @@ def submit_batch(
         time.sleep(POLL_SECONDS)
 
 
+def find_unregistered_indices(listing: MemberList, indices: set[int]) -> list[int]:
+    """Return those of `indices` that no decision has registered or removed."""
+    members = (member.index for member in listing.members)
+    return sorted(indices.difference(members, listing.expired, listing.removed, listing.leaving))
+
+
+def require_issued_indices(listing: MemberList, unregistered: list[int]) -> None:
+    """The operator's ledger reserves an enrollment key's range, and has none of its devices."""
+    keys = [key for key in listing.enrollment_keys if not key.is_revoked]
+    if unknown := [i for i in unregistered if any(k.first_index <= i < k.stop_index for k in keys)]:
+        raise OperatorError(
+            f"no device is registered as {format_peers(unknown)}, and an enrollment key may still "
+            "issue such an index, so nothing was submitted. Check it with `tallynet membership "
+            "list`. To revoke an unused ticket or certificate, pass --allow-unregistered"
+        )
+
+
 def find_unavailable_peers(client: Client, listing: MemberList) -> set[int]:
     """Return those that are leaving, or unreachable for the last decision or for the proposer."""
     encoded = client.get_decision(listing.height - 1, include_unconfirmed=True)

@@ -33,6 +33,7 @@ class Pace(Struct, frozen=True, omit_defaults=True):
     stall_seconds: float | None = None  # None until a round is final
     target_time: float | None = None  # since which the round has its participation target
     estimated_confirmation_time: float | None = None
+    read_time: float | None = None  # of this status; a phone passes on its gateway's times
 
 
 class PeerStatus(Status, frozen=True):
@@ -136,7 +137,7 @@ class MemberEntry(Struct, frozen=True, kw_only=True, gc=False):
     cohort: str
     outbound_only: bool
     intermittent: bool
-    first_round: int  # the first in which it could vote
+    first_round: int  # the first in which it could vote, since its last expiry
     last_round: int | None  # the last final round that counts its vote
 
     @property
@@ -161,12 +162,13 @@ class MemberList(Struct, frozen=True):
     leaving: list[int] = []  # members whose removal a decision has accepted
     removed: list[int] = []
     enrollment_keys: list[EnrollmentKeyEntry] = []
+    expired: list[int] = []  # phones that are no members until they return
 
 
 class CohortAttendance(Struct, frozen=True, kw_only=True):
     registered_count: int
     vote_count: int
-    not_voted: list[int]  # without the unreachable peers
+    not_voted: list[int]  # without the unreachable and the non-voting peers
     unreachable: list[int]  # with or without a vote
     unreachable_voters: list[int] = []  # those of `unreachable` that have a vote
     not_confirmed: list[int] = []  # while the round waits for confirmations

@@ -60,6 +60,7 @@ class Diagnosis(NamedTuple):
 
 def diagnose_status(status: PeerStatus, unix_time: float) -> Diagnosis:
     remedy, pace = REMEDIES[status.cause], status.pace
+    unix_time = pace.read_time or unix_time
     if status.too_old_peers:
         advice = (
             f"The release on {format_peers(status.too_old_peers)} is too old for cluster version "
@@ -94,7 +95,8 @@ def record_newer_progress(status: PeerStatus, progress: Progress, unix_time: flo
     """`progress` has the proposer's count, which reaches a status only some seconds later."""
     pace = status.pace
     if progress.vote_count > status.progress.vote_count:
-        pace = replace(pace, last_vote_time=unix_time, last_advance_time=unix_time)
+        time = pace.read_time or unix_time
+        pace = replace(pace, last_vote_time=time, last_advance_time=time)
     return replace(status, progress=progress, pace=pace)
 
 

@@ -43,6 +43,7 @@ class FleetRoutes:
         # An index of the decisions below `_next_height`, built by the first request for members.
         self._next_height = BOOTSTRAP_HEIGHT
         self._joined_peers: dict[int, PeerSet] = {}  # by the first round in which they could vote
+        self._once_expired = NO_PEERS
         self._last_voters: dict[int, PeerSet] = {}  # by round: the peers with no later vote
 
     def list_routes(self) -> list[Route]:
@@ -81,8 +82,9 @@ class FleetRoutes:
         entries[:1], height = b"[", status.undecided_height
         entries += b"]"
         members = cast(list[MemberEntry], msgspec.Raw(entries))  # 130 MB for 1,000,000 phones
+        expired = registry.expired.build_array().tolist()
         return build_json_response(
-            MemberList(status.last_final_round, members, height, leaving, removed, keys)
+            MemberList(status.last_final_round, members, height, leaving, removed, keys, expired)
         )
 
     async def get_attendance(self, request: Request) -> Response:
@@ -90,11 +92,12 @@ class FleetRoutes:
         reply = await self._ask_proposer(self._requests.fetch_attendance, timeout_seconds)
         status = self._driver.get_status()
         unconfirmed = self._requests.find_unconfirmed_peers()
+        excused = reply.admitted | reply.unreachable | self._peer.registry.non_voting
         cohorts = {
             name: CohortAttendance(
                 registered_count=len(indices),
                 vote_count=len(indices & reply.admitted),
-                not_voted=(indices - reply.admitted - reply.unreachable).build_array().tolist(),
+                not_voted=(indices - excused).build_array().tolist(),
                 unreachable=list(indices & reply.unreachable),
                 unreachable_voters=list(indices & reply.unreachable & reply.admitted),
                 not_confirmed=(indices & unconfirmed).build_array().tolist(),
@@ -131,7 +134,9 @@ class FleetRoutes:
 
     def _index_joins(self, decision: Decision) -> None:
         next_round = decision.compute_next_position().round_number
-        if peers := decision.joined_peers:
+        registered = PeerSet.from_indices(decision.phones.registrations if decision.phones else ())
+        self._once_expired |= decision.expired_phones
+        if peers := decision.joined_peers | (registered & self._once_expired):
             self._joined_peers[next_round] = self._joined_peers.get(next_round, NO_PEERS) | peers
 
     def _index_decisions(self) -> bool:

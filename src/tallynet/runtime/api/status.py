@@ -37,7 +37,7 @@ def collect_peer_status(driver: Driver) -> PeerStatus:
         lost_label_rounds=lost_label_rounds,
         lost_tally_rounds=lost_tally_rounds,
         accuracy=requests.read_accuracy(),
-        pace=driver.describe_pace(),
+        pace=msgspec.structs.replace(driver.describe_pace(), read_time=time.time()),
         last_erased_round=driver.find_last_erased_round(),
     )
     return attach_diagnosis(peer_status, time.time())
