@@ -53,7 +53,7 @@ TYPES_BY_ROLES = [
         SERVERS,
         "HeartbeatReply AttendanceReply VersionsReply CloseRequest RouteRefused"
         " PreVoteRequest PreVoteReply LeaderNotice LeaderTransfer"
-        " InputLost RelayRequest RelayChunk RelayReply"
+        " InputLost TallyProgress RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply FragmentBatchReply TaskRequest IncrementRequest"
         " BlobInventoryRequest BlobInventoryReply SumReport"
         " StoreBlob BlobReceipt BlobRequest BlobReply RunningPhones IdlePhones"

@@ -71,6 +71,7 @@ from tallynet.protocol.messages.reports import (
     CloseRequest,
     InputLost,
     RouteRefused,
+    TallyProgress,
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
@@ -338,6 +339,7 @@ class Attempt:
             CellReport: report_routing.route_report,
             CloseRequest: report_routing.route_close_request,
             InputLost: report_routing.route_loss,
+            TallyProgress: report_routing.route_progress,
             RouteRefused: report_routing.route_refusal,
             ChangeRequest: verifier.guard_handler(
                 report_routing.route_changes, lambda request: verifier.list_claims([request])

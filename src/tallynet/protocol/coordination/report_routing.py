@@ -11,6 +11,7 @@ from tallynet.protocol.messages.reports import (
     CloseRequest,
     InputLost,
     RouteRefused,
+    TallyProgress,
 )
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.proposer.proposer import Proposer
@@ -69,6 +70,13 @@ class ReportRouting:
             self._proposer.supervisor.losses.add_report(message)
         else:
             self._report_forwarder.handle_loss(message)
+
+    def route_progress(self, sender: int, message: TallyProgress) -> None:
+        self._router.check_address(message.level, PeerSet.from_index(message.cell_index))
+        if message.level == self._router.top_level:
+            self._proposer.supervisor.record_tally_progress()
+        else:
+            self._report_forwarder.handle_progress(message)
 
     def route_refusal(self, sender: int, refusal: RouteRefused) -> None:
         if refusal.is_from_leader:

@@ -68,6 +68,13 @@ class InputLost(AttemptMessage, tag=26):
     batch_cell: tuple[Natural, PeerIndex] | None = None
 
 
+class TallyProgress(AttemptMessage, tag=240):
+    """A server has advanced the open round's tally just now. From cluster version 8."""
+
+    level: Natural  # 0 from that server to itself
+    cell_index: PeerIndex  # its cell
+
+
 class RouteRefused(AttemptMessage, tag=33):
     """With `proposer`, it answers a report or a `FreshnessRequest`: that peer finds no quorum.
 

@@ -26,7 +26,10 @@ from tallynet.protocol.roles.proposer.loss_reports import LossKind, LossReports
 from tallynet.protocol.roles.proposer.participation_target import ParticipationTarget
 from tallynet.protocol.roles.proposer.running_phones import RunningPhoneReports
 from tallynet.protocol.roles.proposer.straggler_timer import StragglerTimer
-from tallynet.protocol.roles.proposer.tally_timeout import describe_tally_timeout
+from tallynet.protocol.roles.proposer.tally_timeout import (
+    MAX_EXTENSION_COUNT,
+    describe_tally_timeout,
+)
 from tallynet.protocol.services.routing.cell_reports import merge_reports
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightState
@@ -69,6 +72,7 @@ class Supervisor:
         self._height_state = height_state
         self._router = router
         self._tally_timeout_seconds = tally_timeout_seconds
+        self._extension_seconds = 0  # of that timeout
         self.report = CellReport(self._epoch.height)  # all that have arrived, merged
         self.counter = VoteCounter(registry, self._settings, self._epoch.ledger.voters)
         self.height_vote_count = 0  # of `report.admitted`
@@ -226,6 +230,13 @@ class Supervisor:
         if not self.find_open_cells() and self.phase < Phase.TALLYING:
             self._handle_last_close()
 
+    def record_tally_progress(self) -> None:
+        """Restart the tally timeout."""
+        if self.phase is Phase.TALLYING:
+            seconds = self._clock.now - self.start_times[Phase.TALLYING]
+            limit = MAX_EXTENSION_COUNT * self._tally_timeout_seconds
+            self._extension_seconds = math.ceil(min(seconds, limit))
+
     def begin_checkpoint(self) -> None:
         """Close all cells, without ending the round. An abort keeps those that close."""
         self._enter_phase(Phase.VOTING)
@@ -319,8 +330,9 @@ class Supervisor:
             return Abort(reason, AbortCause.LOST_SUM, drops_sum=True) if can_drop else None
         if self._is_tally_waiting():
             return None  # only a recovery, or the storage of its votes, delays the `Final`
-        if self._clock.now > self.start_times[Phase.TALLYING] + self._tally_timeout_seconds:
-            reason = describe_tally_timeout(self._tally_timeout_seconds)
+        timeout = self._tally_timeout_seconds + self._extension_seconds
+        if self._clock.now > self.start_times[Phase.TALLYING] + timeout:
+            reason = describe_tally_timeout(timeout)
             return Abort(reason, AbortCause.TALLY_TIMEOUT)
         return None
 

@@ -4,6 +4,9 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.records.decision import Abort, AbortCause
 
+# Reported progress postpones the abort by at most this many timeouts: it could be a loop.
+MAX_EXTENSION_COUNT = 11
+
 
 def describe_tally_timeout(seconds: float) -> str:
     return f"the tally has not finished {seconds:g} s after the last Close"

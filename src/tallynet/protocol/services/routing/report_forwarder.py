@@ -17,7 +17,13 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import MIN_BATCH_DELAY_SECONDS
-from tallynet.protocol.messages.reports import CellReport, CloseRequest, InputLost, RouteRefused
+from tallynet.protocol.messages.reports import (
+    CellReport,
+    CloseRequest,
+    InputLost,
+    RouteRefused,
+    TallyProgress,
+)
 from tallynet.protocol.records.registry import compute_fraction
 from tallynet.protocol.services.routing.cell_reports import merge_reports
 from tallynet.protocol.services.routing.router import Router
@@ -41,7 +47,7 @@ class _MergedReports:
 
 @dataclass
 class _Delivery:
-    message: CloseRequest | InputLost
+    message: CloseRequest | InputLost | TallyProgress
     start_time: float
     expiry: float
     recipients: set[int] = field(default_factory=set)
@@ -119,6 +125,15 @@ class ReportForwarder:
             last = None  # a read must not displace the reports of the open round
         if last is None or now >= last.start_time + timing.retry_delay_seconds / 2:
             expiry = now + timing.abort_timeout_seconds
+            self._deliveries[key] = _Delivery(replace(message, level=level), now, expiry)
+            self._advance_delivery(key)
+
+    def handle_progress(self, message: TallyProgress) -> None:
+        """Pass on one report of the group until its delivery has expired."""
+        level, now = message.level + 1, self._clock.now
+        key = (TallyProgress, (level, self._router.get_group(level, message.cell_index)))
+        if key not in self._deliveries:
+            expiry = now + self._timing.retry_delay_seconds
             self._deliveries[key] = _Delivery(replace(message, level=level), now, expiry)
             self._advance_delivery(key)
 

@@ -41,6 +41,7 @@ from tallynet.protocol.services.tallying.batch_rebuilder import BatchRebuilder
 from tallynet.protocol.services.tallying.fragment_store import FragmentStore, VoteKey
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
 from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
+from tallynet.protocol.services.tallying.progress_reporter import ProgressReporter
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.stored_sums import BlobStore, PendingTally, StoredSums
 from tallynet.protocol.services.tallying.task_output import compute_root_digest
@@ -111,6 +112,7 @@ class HeightStates:
             environment.clock,
             environment.outbox.submit_job,
             lambda: bool(history.epoch.registry.phones),
+            ProgressReporter(environment, history, self._is_own_cell_closed).record_progress,
         )
         self.stored_sums = StoredSums(environment, history, blobs, self._create_work_group)
         self._ledger_sums = LedgerSums(
@@ -393,11 +395,15 @@ class HeightStates:
             current = self._history.epoch
             if height == current.height or round_number != current.round_number:
                 return height == current.height
-            cell = current.layout.get_cell(self._environment.identity.index)
-            store = self._stores.get(current.height)
-            return bool(cell and store and store.get_closed_set(cell.index) is not None)
+            return self._is_own_cell_closed()
 
         return WorkGroup(self._work, is_urgent)
+
+    def _is_own_cell_closed(self) -> bool:
+        current = self._history.epoch
+        cell = current.layout.get_cell(self._environment.identity.index)
+        store = self._stores.get(current.height)
+        return bool(cell and store and store.get_closed_set(cell.index) is not None)
 
     def _discard_expired_ids(self) -> None:
         history = self._history

@@ -107,6 +107,7 @@ class SliceCounter:
             if self._is_closed_set_applied:
                 if vote in self.missing_votes and self._add_to_backlog(vote):
                     del self.missing_votes[vote]
+                    self._work.record_progress()
             elif self.closed_set is None and vote[0] in self._cell.voters:
                 self._add_to_backlog(vote)
         self._resume_counting()
@@ -168,6 +169,7 @@ class SliceCounter:
 
     def _run_counting(self) -> Steps[None]:
         while self._has_work():
+            self._work.record_progress()
             if self._job_results:
                 tally = PagedTally.from_tally(self._job_results.pop())
                 yield from self._accumulator.add_tally(tally)

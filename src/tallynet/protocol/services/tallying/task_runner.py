@@ -257,6 +257,7 @@ class TaskRunner:
         if result.page is not None and result.page[0] != edge.start + buffer.row_count:
             return
         page = decode_output(result, self._graph.get_kind(edge.task), self._codec, self._settings)
+        self._work.record_progress()
         if (output := buffer.add_page(page)) is not None:
             self._add_input(edge, output)
         else:
@@ -432,6 +433,7 @@ class TaskRunner:
             self.end_speculation()
             return
         job.output = output
+        self._work.record_progress()
         if job.task is None and self._plan.batch is None:
             self._outbox.notify_progress()
         elif job.task in (None, self._graph.root, self._graph.fold_root):

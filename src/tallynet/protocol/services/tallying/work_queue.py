@@ -42,6 +42,11 @@ class WorkGroup:
         self.pending.append(steps)
         self._queue.add_group(self)
 
+    def record_progress(self) -> None:
+        """Call it for new work or a new input, and not for a repeated transfer."""
+        if self.is_urgent():
+            self._queue.on_urgent_progress()
+
     def cancel_steps(self) -> None:
         self.pending, self.is_suspended = deque(), False
 
@@ -55,7 +60,9 @@ class WorkQueue:
         clock: Clock,
         submit_job: Callable[[Job, Callable[[Any], None]], None] = lambda *_: None,
         uses_jobs: Callable[[], bool] = lambda: False,
+        on_urgent_progress: Callable[[], None] = lambda: None,
     ) -> None:
+        self.on_urgent_progress = on_urgent_progress
         self._clock = clock
         self._submit_job = submit_job
         self._uses_jobs = uses_jobs
