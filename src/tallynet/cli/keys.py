@@ -55,7 +55,10 @@ def keys() -> None:
 def add_key(
     directory: Path, enrollment_directory: Path, capacity: int, output: Path, client: Client | None
 ) -> None:
-    """Create ENROLLMENT_DIRECTORY, with a key that can only run `membership sign`."""
+    """Create ENROLLMENT_DIRECTORY, with a key that can only add devices.
+
+    It runs `membership sign`, `gateway ticket` and `gateway import`.
+    """
     _sign_order(
         directory,
         output,
