@@ -500,6 +500,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [limits-7: with the default expiry, vanished phones stopped the rounds](bugs/limits-7-default-expiry-stops-the-rounds.md)
 - [limits-8: the end of the retention did unbounded work in one event](bugs/limits-8-expiry-in-one-event.md)
 - [limits-9: the tally timeout aborted a tally that was advancing](bugs/limits-9-tally-timeout-ends-advancing-work.md)
+- [limits-10: the decision waited for a holder that counts slowly](bugs/limits-10-decision-waits-for-a-slow-holder.md)
+- [limits-11: a lost server makes the others count earlier batches again (open)](bugs/limits-11-lost-server-causes-a-recount.md)
 - [mass-1: the fastest 30% took a tally that had "full redundancy"](bugs/mass-1-fastest-servers-hold-everything.md)
 - [mass-2: with several cells, returned servers held no votes](bugs/mass-2-returned-servers-hold-no-votes.md)
 - [mass-3: a returned outbound-only voter was known only to its lost leaders](bugs/mass-3-returned-voter-is-not-awaited.md)

@@ -4,6 +4,7 @@
 - **Symptom:** One audit took a server of 1 GB to 1.2 GB. One read through a phone took it to 1.85 GB, and its worker to 0.8 GB.
 - **Cause:** The clients asked for all rows at once. The server decoded all parts, joined them, and encoded them; the path to a phone copied that body three more times.
 - **Fix:** A read with `partial=true` ends after about 4 million entries, at a part of the stored tally, and says so with 206. The client, and so the audit and the commands, and a phone's API repeat it and join the answers themselves. A gateway refuses a phone's answer above 64 MiB. The encoder writes one page at a time.
+- **Result:** In one run of each, the main process peaked at 232 and 306 MiB, and a worker at 117 MiB.
 - **Rejected:**
   - Streaming one answer. The format has all classes before all counts, and their number in front, so it needs three passes or a temporary file. A phone's answer is one message in any case.
   - Ranges that the client chooses. Only the server knows the parts, and the worst case of 24,000 voters would decode each part nearly three times.
