@@ -17,8 +17,12 @@ The tester proposed that the phone send its statement first. That costs every vo
 ## Cost
 
 One signature check every 4 s of a running phone's upload. A round that times out on a running phone takes 2 s more, for a report in transit. The 30 s need cluster version 8.
-The worker sees nothing before the first TLS record of 16 KB is complete, so below about 64 kbit/s a vote of the timeout's last seconds can still be missed. An upload counts only at a gateway that has the phone's presence.
+
+## Open
+
+The worker sees nothing before the first TLS record of 16 KB is complete, so below about 64 kbit/s a vote of the timeout's last seconds can still be missed; that follows from the sizes, and was not run.
+An upload counts only at a gateway that has the phone's presence, since reporting those of sleeping phones would send a set of the whole fleet five times a second. The phone uses one gateway for both, unless one request has failed over.
 
 ## Test
 
-`tests/gateway/test_presence.py::test_round_waits_for_an_upload_that_advances` and `test_endless_upload_delays_a_round_by_thirty_seconds`; `tests/gateway/test_frontend.py::test_peer_hears_of_a_vote_that_is_still_arriving`.
+`tests/gateway/test_presence.py::test_round_waits_for_an_upload_that_advances`, `test_round_waits_for_an_upload_at_another_gateway_than_that_of_the_presence`, which is expected to fail, and `test_endless_upload_delays_a_round_by_thirty_seconds`; `tests/gateway/test_frontend.py::test_peer_hears_of_a_vote_that_is_still_arriving`.

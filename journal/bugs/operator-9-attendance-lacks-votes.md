@@ -10,12 +10,17 @@ The proposer answered before the cells had reported. A new leader also reports b
 
 ## Fix
 
-The proposer answers once each open cell that can commit has sent a report of a recovered log within 20 s. A new process that knows of no vote waits 8 s for one. `membership list` waits 30 s for the answer. See [the decision](../decisions/unknown-means-wait.md).
+The proposer answers once each open cell has sent a report of a recovered log within 20 s. A new process that knows of no vote waits 8 s for one. After an abort, it waits for a complete poll, and adds the released votes that can be recovered: the first fix still listed those voters. `membership list` waits 30 s for the answer. See [the decision](../decisions/unknown-means-wait.md).
 
 ## Cost
 
-The route can answer 503 in those seconds. Two gaps remain, and the manual names them: the votes of a cell that has had no quorum since the proposer started, and those that an abort has released and that are not yet recovered.
+The route can answer 503 in those seconds.
+
+## Open
+
+While no quorum is reachable, a new proposer cannot learn a cell's votes, and answers without them. Withholding that answer would also hide which peers are down, which the dashboard needs just then.
+No removal applies without a quorum, but a list from that time could be used later. The reply needs a field for the unknown voters.
 
 ## Test
 
-`tests/simulation/test_closing.py::test_attendance_never_lacks_an_acknowledged_vote`.
+`tests/simulation/test_closing.py::test_attendance_never_lacks_an_acknowledged_vote`, `test_attendance_lacks_no_released_vote_that_can_be_recovered`, and `test_attendance_without_a_quorum_lacks_no_acknowledged_vote`, which is expected to fail.

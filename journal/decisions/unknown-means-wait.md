@@ -39,7 +39,17 @@ The last fix of this kind added 16 s to every round with a dropout ([leases](vot
 
 ## Cost in an ordinary round
 
-No wait is added: each unknown fact above needs a takeover, a restart, an abort or a checkpoint.
+No wait is added: each unknown fact above needs a takeover, a restart, an abort or a checkpoint. All figures are simulated, from the commits just before and after the main change.
+
+`simulate-fleet --workload live_fleet --peers 1000 --probes 5000 --rounds 4 --cpu-scale 0 --vote-pool 64`, the p99 from the last submit to the labels in seconds:
+
+| build | seed 1 | seed 2 | seed 3 | mean |
+| --- | --- | --- | --- | --- |
+| before | 1.12, 0.89, 0.94, 0.81 | 1.06, 0.92, 0.78, 0.86 | 1.09, 0.93, 0.87, 0.87 | 0.93 |
+| after | 1.06, 0.79, 0.81, 0.79 | 1.11, 1.06, 0.77, 0.85 | 1.15, 0.93, 0.89, 0.96 | 0.93 |
+
+No vote was missed, and the mean upload was 7.2 V before and 7.1 V after. That workload has no phones. With 12 gateways and 50 running phones, of which one and four fall silent early in each round,
+nine rounds were decided 0.44 s after their 25 s of voting before, and 0.42 s after it with the change. Real processes were not timed.
 
 ## Mistakes
 
@@ -50,3 +60,4 @@ No wait is added: each unknown fact above needs a takeover, a restart, an abort 
 ## Checks
 
 `tests/simulation/test_closing.py` and `tests/gateway/test_presence.py` have the directed cases. `simulation/late_voter.py` adds a round with a late voter and random takeovers, checkpoints and aborts to each seed that has no other faults.
+With three such rounds in each network, the old code omitted the voter in 5 of 60 networks, and the new code in 0 of 192. `tests/simulation/test_late_voters.py` has those five.

@@ -94,3 +94,21 @@ def test_phones_without_an_open_vote_cause_no_scan_each(monkeypatch):
 
     assert {reply.code for reply in fleet.send_requests(requests)} == {"200"}
     assert len(scans) < 5
+
+
+@pytest.mark.xfail(strict=True, reason="clients-4: a gateway reports only its own running phones")
+def test_round_waits_for_an_upload_at_another_gateway_than_that_of_the_presence():
+    fleet = start_fleet()
+    phone, *others = fleet.phones
+    presence = phone.build_signed_request(
+        "presence", Presence(NETWORK_ID, phone.index, 0, NO_DIGEST)
+    )
+    fleet.send_request(phone, GATEWAY + 1, presence)
+    fleet.submit_votes(others, 1)
+    for step in range(10):
+        fleet.send_request(phone, GATEWAY + 1, presence)
+        if step >= 6:
+            send_upload_notice(fleet, phone)
+        fleet.advance_time(4)
+
+    assert fleet.simulation.last_final_round == 0

@@ -23,6 +23,7 @@ from tests.simulation.support import (
     record_messages,
     request_checkpoint,
     run_round,
+    start_fleet,
     start_network,
     start_peers,
     submit_votes,
@@ -48,6 +49,18 @@ def list_proposers(simulation):
 def cut_power(simulation, peers):
     simulation.cut_off_peers(peers)
     simulation.stop_peers(peers)
+
+
+def collect_attendances(simulation):
+    """Return each set of admitted voters that any peer answers in the next 30 s."""
+    replies = []
+    for _ in range(300):
+        for process in simulation.list_processes():
+            if process.peer.is_ready:
+                replies.append(process.call_peer(process.peer.requests.fetch_attendance))
+                process.request_flush()
+        simulation.scheduler.advance_time(0.1)
+    return {tuple(reply.admitted) for reply in replies if reply}
 
 
 def assert_vote_counts(simulation, voter, delay_seconds):
@@ -211,15 +224,8 @@ def test_attendance_never_lacks_an_acknowledged_vote(restarted):
     if restarted != "proposer":  # the leader takes long to recover its log
         simulation.network.lost_types = {CellReply}
         simulation.scheduler.call_later(5, simulation.network.lost_types.clear)
-    replies = []
-    for _ in range(300):
-        for process in simulation.list_processes():
-            if process.peer.is_ready:
-                replies.append(process.call_peer(process.peer.requests.fetch_attendance))
-                process.request_flush()
-        simulation.scheduler.advance_time(0.1)
 
-    assert {tuple(reply.admitted) for reply in replies if reply} == {tuple(voters)}
+    assert collect_attendances(simulation) == {tuple(voters)}
 
 
 def test_phone_has_time_to_reach_another_gateway_after_a_lost_answer():
@@ -252,3 +258,25 @@ def test_timely_vote_outlasts_a_pause_of_its_gateway():
     submit_votes(simulation, [voter])
 
     assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
+
+
+def test_attendance_lacks_no_released_vote_that_can_be_recovered():
+    simulation, servers, phones = start_fleet(7, 6)
+    admit_votes(simulation, phones[:3])
+    simulation.stop_peers(phones)
+    simulation.scheduler.advance_time(3)
+    simulation.request_abort(servers[0])
+
+    assert collect_attendances(simulation) == {tuple(phones[:3])}
+    assert simulation.chain.epoch.attempt == 2
+
+
+@pytest.mark.xfail(strict=True, reason="operator-9: no quorum can recover the cell's log")
+def test_attendance_without_a_quorum_lacks_no_acknowledged_vote():
+    simulation = start_network(7, FIXED_RATES)
+    proposer, *others = list_proposers(simulation)
+    leader = get_status(simulation, proposer).cell_leader
+    admit_votes(simulation, voters := others[:2])
+    simulation.stop_peers({proposer, leader, *others[:3]})
+
+    assert collect_attendances(simulation) <= {tuple(sorted(voters))}

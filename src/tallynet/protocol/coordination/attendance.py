@@ -6,6 +6,7 @@ An operator removes the peers that the answer lacks, so no answer is better than
 import math
 from collections.abc import Callable
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.messages.monitoring import AttendanceReply, AttendanceRequest
 from tallynet.protocol.messages.reports import CellReport
@@ -39,20 +40,23 @@ class AttendanceResponder:
 
     def handle_request(self, sender: int, request: AttendanceRequest) -> None:
         self._proposer.election.redirect_peer(sender)
-        if not self._has_all_votes():
+        view, recoverable = self._proposer.supervisor, self._proposer.find_recoverable_voters()
+        if not self._has_all_reports() or (recoverable is None and view.is_quorum_reachable):
             return  # the sender repeats its request
-        view = self._proposer.supervisor
+        admitted = view.admitted | (recoverable or NO_PEERS)
         unreachable = (
             view.unreachable if view.is_voting else self._heartbeats.find_unreachable_peers()
         )
-        reply = AttendanceReply(request.height, view.is_voting, view.admitted, unreachable)
+        reply = AttendanceReply(request.height, view.is_voting, admitted, unreachable)
         self._outbox.send_message(sender, reply)
 
-    def _has_all_votes(self) -> bool:
-        """A blocked cell may never report, and its abort would release its votes."""
+    def _has_all_reports(self) -> bool:
+        """Without a quorum, no abort replaces a blocked cell, and the answer shows who is down."""
         view, now = self._proposer.supervisor, self._clock.now
         if not (view.is_voting or self._is_voting()):
             return now >= self._idle_time
         start_time = now - self._timing.demand_lease_seconds
-        cells = view.find_open_cells() - view.blocked_cells
+        cells = view.find_open_cells()
+        if not view.is_quorum_reachable:
+            cells -= view.blocked_cells
         return all(self._report_times.get(cell, -math.inf) > start_time for cell in cells)

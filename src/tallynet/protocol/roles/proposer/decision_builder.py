@@ -124,6 +124,14 @@ class DecisionBuilder:
         """Whether a released cell may have votes that no complete poll has shown."""
         return self._silent is None or self._released.has_silent_cell(self._silent)
 
+    def find_recoverable_voters(self) -> PeerSet | None:
+        """Return those of released cells, or None until a complete poll has shown them."""
+        if not self._epoch.ledger.released:
+            return NO_PEERS
+        if self._silent is None or not self._scan.is_complete:
+            return None
+        return self._released.find_recoverable_voters(self._evidence.inventory)
+
     def needs_inventory(self, leader: Leader, request_time: float) -> bool:
         """A released cell's holder can return at any time, and a `Final` needs a new poll."""
         if not self._epoch.ledger.released:

@@ -146,6 +146,9 @@ class Proposer:
     def lacks_inventory(self) -> bool:
         return self._builder.lacks_inventory
 
+    def find_recoverable_voters(self) -> PeerSet | None:
+        return self._builder.find_recoverable_voters()
+
     def get_priority(self) -> Priority:
         if self._is_blocked or (self._poll or self._leader) is None:
             return Priority.NONE
