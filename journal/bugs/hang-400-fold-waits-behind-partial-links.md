@@ -43,7 +43,7 @@ the round waited. The seed failed because `OfflineVoters` restarted the required
 The status said that too few peers could vouch for their disks. It now names the remaining servers to start (`tests/simulation/test_chosen_removal.py`).
 
 Seed 2500329 on `cd69f93` waits in the same state, for four of six remaining servers, of which two are stopped. But there a fourth one runs: peer 6 stays at height 4 of 8 for
-300 s, and reports that it reaches nobody. Why it does not catch up was not traced, and may be a separate bug. Both seeds run differently since later changes.
+300 s, and reports that it reaches nobody. A later trace on that commit ruled out a separate bug: decision 7 had removed peer 6 while it was stopped, so the others refuse its connections, and it was no fourth server. Both seeds run differently since later changes.
 
 ## A connected quorum with few servers
 

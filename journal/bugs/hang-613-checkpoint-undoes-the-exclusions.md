@@ -9,3 +9,6 @@
 - **Seen again:** In seed 9700153 on the code of shortly before `38281d7f`, four of ten servers each reached only one half of the others. The aborts alternated between layouts of the two halves, and the round ended in its tenth attempt, after 359 s.
   Of about 300 directed runs with such links, the worst had four aborts. It is `test_layout_excludes_the_partly_linked_servers_within_two_aborts` in `tests/simulation/test_connected_quorum.py`, which is expected to fail.
   A fix needs every server's view of its links, to choose a connected quorum; a poll collects none.
+- **Tried:** Keeping the absent servers absent from the first abort on, instead of the third. In 12 directed runs with permuted roles, the test's case fell from 3 aborts to 1, and the other 11 were unchanged (simulated).
+  It was not kept. It would pass that test without finding a connected quorum, and after any abort it would leave out the returned servers, whose disks the next attempt needs for its redundancy.
+- **Seen again:** Seed 1011 on `c75eb175` has nine aborts and checkpoints in a phase whose limit is eight. A renewal lists partly linked servers again, and the next attempt is aborted. It passes without the [backoff of renewals](hang-801-renewals-under-partial-links.md), which shifts one checkpoint by 6 s.

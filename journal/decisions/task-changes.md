@@ -60,4 +60,8 @@ The simulator publishes tasks of 1 to 300 probes and 2 to 32,000 classes in half
 ## Seeds that failed and are not traced
 
 One batch of 256 seeds with orders, on `67fab027`, had two failures of liveness, and none of safety. In seed 15376, a slow download of the task appears to delay the folds past the limit.
-In seed 15423, a round stalls after a rolled-back disk has lost a vote, while its order is still pending. Neither cause is confirmed.
+In seed 15423, a round stalls after a rolled-back disk has lost a vote, while its order is still pending. Both were later traced on that commit:
+
+- **15376** is slow, and not stuck. The download runs until second 150. Round 2 had a checkpoint, so its sum has many small blobs ([hang-630](../bugs/hang-630-removal-waits-for-many-small-blobs.md)), and storing it takes 2,068 messages, until second 215.
+  No decision has recorded it when the limit ends, at second 262.
+- **15423** is the situation of the known issue vote-35, and the order plays no part. Peer 3 loses its vector with its disk, and gets `already_voted` for another. The abort then gives its vote up, and it has none to send, although the quorum needs it.
