@@ -44,5 +44,6 @@ In one manual run, the new command recovered servers of 0.3.0, and a phone of ea
 
 ## What remains
 
+- A result names only its list's sequence, so a server cannot always tell a certificate of a lost list from proof of a fork ([recovery-34](../bugs/recovery-34-old-phone-stops-the-gateways.md)).
 - A phone that goes back over 1,000 of its results has no hash to compare, and relies on the first two layers.
 - A phone whose only URLs are those of a lost branch reaches nobody.

@@ -37,12 +37,13 @@ CLIENT_TIMEOUT_SECONDS = 12
 ABSENT_KEY = bytes(65)
 
 
-def sign_list(sequence, indices, first_replaced_round=0):
+def sign_list(sequence, indices, first_replaced_round=0, lineage=None):
     servers = tuple(Server(i, derive_simulated_key(i).public_key, f"https://s{i}") for i in indices)
     quorum = count_decision_quorum(len(servers), 60)
     content = ServerList(
         NETWORK_ID, sequence, LIST_KEY.public_key, first_replaced_round, quorum, servers, b""
     )
+    content = replace(content, lineage=lineage)
     return Signed.sign_statement(content, OPERATOR_SIGNER, LIST_KEY).encode_record()
 
 

@@ -2,9 +2,11 @@
 
 import hashlib
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tallynet.protocol.chain.duplicate_indices import read_duplicate_indices
 from tallynet.protocol.genesis import Removal, Settings
 from tallynet.protocol.records.settings_history import (
     OrderRefusedError,
@@ -12,10 +14,11 @@ from tallynet.protocol.records.settings_history import (
 )
 from tallynet.simulation.server_lists import derive_simulated_key
 from tallynet.simulation.settings_orders import upload_task
+from tallynet.voter_protocol.statements import Ticket
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command, submit_votes
 from tests.gateway import processes
 from tests.gateway.phone import Request
-from tests.gateway.simulated import Fleet, sign_list
+from tests.gateway.simulated import NETWORK_ID, Fleet, build_phone_member, sign_list
 from tests.simulation.support import record_order, run_round, start_fleet
 
 ORDER = {"requires_signed_reads": True}
@@ -66,6 +69,23 @@ def test_valid_ticket_reads_before_its_registration(fleet):
     assert read_state(fleet, thief).code == "not_registered"
     phone.index = 102
     assert read_state(fleet, phone).code == "not_registered"
+
+
+def test_read_with_a_second_ticket_of_an_index_records_the_duplicate(fleet):
+    """recovery-31."""
+    index, key = fleet.phones[0].index, derive_simulated_key(100)
+    member = replace(build_phone_member(100), index=index, public_key=bytes(32))
+    second, disk = fleet.create_phone(index), fleet.get_peer(1).gateway.routes._disk
+
+    def read_with_ticket(member, signing_key):
+        ticket = Ticket(NETWORK_ID, index, key.public_key, msgspec.msgpack.encode(member))
+        second.ticket, second.key = ticket.encode_record(), signing_key
+        return read_state(fleet, second).code, list(read_duplicate_indices(disk))
+
+    authorized = fleet.simulation.sign_change(member)
+    assert read_with_ticket(member, key) == ("invalid_signature", [])
+    assert read_with_ticket(authorized, derive_simulated_key(101)) == ("invalid_signature", [])
+    assert read_with_ticket(authorized, key) == ("other_key", [index])
 
 
 def test_expired_phone_reads_and_removed_one_does_not(fleet):

@@ -1,10 +1,12 @@
 """What this peer's chain implies for phones: its statements, and which requests are authentic."""
 
+import contextlib
 from functools import lru_cache
 from typing import TypeVar
 
 import msgspec
 
+from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.clock import Clock
 from tallynet.protocol.environment.disk import Disk
@@ -49,6 +51,7 @@ class ChainView:
     def __init__(
         self, clock: Clock, disk: Disk, history: History, finality: Finality, states: HeightStates
     ) -> None:
+        self._disk = disk
         self._history = history
         self._finality = finality
         self.vote_ids = VoteIdIndex(clock, history, states)
@@ -112,6 +115,18 @@ class ChainView:
         if not self._history.keyring.is_authorized(member):
             raise RefusalError("invalid_ticket", "no current enrollment key has signed it")
         return member
+
+    def refuse_other_key(self, ticket: Ticket) -> RefusalError:
+        """Return the refusal of a request that the key of `ticket` has signed for a taken index.
+
+        A valid ticket makes the removal of that index need `--force`: it hits the other device.
+        """
+        with contextlib.suppress(RefusalError):
+            member = self.verify_ticket(ticket)
+            registered = self._history.epoch.registry.find_member(ticket.voter)
+            if registered is not None and member.public_key != registered.public_key:
+                record_duplicate_index(self._disk, ticket.voter)
+        return RefusalError("other_key", f"voter {ticket.voter} has another key")
 
     def is_listed(self, round_number: int, voter: int) -> bool:
         """Return whether a decision lists a vote of `voter`. The round may be the open one."""

@@ -24,12 +24,17 @@ class Evidence:
         self._certificates = {name: Signed.decode_record(row) for name, row in rows.items()}
         self._verdict: tuple[int, int | None] = (0, None)  # a height, and the round at that height
 
-    def add_certificate(self, certificate: Signed) -> None:
-        """Raise `VerificationError`, `FormatError` or `RefusalError` unless it is valid."""
+    def add_certificate(self, certificate: Signed, is_list_verified: bool) -> None:
+        """Raise `VerificationError`, `FormatError` or `RefusalError` unless it is valid.
+
+        `is_list_verified`: the phone has named the issue time of a list of this chain.
+        """
         result, lists = _decode_result(certificate), self._history.keyring.server_lists
         if result.list_sequence > len(lists):
             raise RefusalError("unavailable", f"this server lacks list {result.list_sequence}")
         verify_certificate(certificate, lists[result.list_sequence - 1].content, type(result))
+        if not is_list_verified and self._may_be_of_lost_list(result):
+            return
         name = result.list_sequence.to_bytes(4) + result.decision_hash
         is_undecided = result.round_number > self._history.last_final_round
         is_stored = name in self._certificates and self._is_trusted(self._certificates[name])
@@ -56,6 +61,20 @@ class Evidence:
             and certificate.is_signed_by(server.index, server.public_key)
             for item in self._history.keyring.server_lists[sequence - 1 : sequence]
             for server in item.content.servers
+        )
+
+    def _may_be_of_lost_list(self, result: Result) -> bool:
+        """A recovery can use a lost list's sequence again, which a phone of 0.3.0 does not notice.
+
+        A result that extends a round which the recovery has decided again is of the new lists.
+        """
+        lists = self._history.keyring.server_lists[: result.list_sequence]
+        rounds = (item.content.first_replaced_round for item in lists if item.content.lineage)
+        first_round = max((number for number in rounds if number <= result.round_number), default=0)
+        previous_round = result.round_number - 1
+        return first_round > 0 and not (
+            first_round <= previous_round <= self._history.last_final_round
+            and result.previous_decision_hash == self._view.get_decision_hash(previous_round)
         )
 
     def _is_contradiction(self, result: Result) -> bool:

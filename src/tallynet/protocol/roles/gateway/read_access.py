@@ -100,12 +100,15 @@ class ReadAccess:
         view.check_not_revoked(voter := access.voter)
         member = self._history.epoch.registry.find_member(voter)
         signing_key = self._find_ticket_key(access) if member is None else member.signing_key
-        if not signing_key:
+        if not signing_key:  # the phone then sends its enrollment
             message = f"voter {voter} is no registered phone, and has no valid ticket"
             raise RefusalError("not_registered", message)
-        if not signed.is_signed_by(voter, signing_key):
-            raise RefusalError("invalid_signature", f"the key of voter {voter} has not signed")
-        return voter
+        if signed.is_signed_by(voter, signing_key):
+            return voter
+        ticket_key = b"" if member is None else self._find_ticket_key(access)
+        if ticket_key and signed.is_signed_by(voter, ticket_key):
+            raise view.refuse_other_key(Ticket.decode_record(access.ticket))
+        raise RefusalError("invalid_signature", f"the key of voter {voter} has not signed")
 
     def _find_ticket_key(self, access: Access) -> bytes:
         """Return b"" for an invalid ticket: a server that is behind may lack its enrollment key."""

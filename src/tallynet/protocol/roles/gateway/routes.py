@@ -1,6 +1,5 @@
 """The routes of the voter protocol: a request's bytes in, an answer's bytes out."""
 
-import contextlib
 import hashlib
 from collections.abc import Callable, Hashable, Mapping
 from functools import partial
@@ -9,7 +8,6 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -193,19 +191,10 @@ class Routes:
                 return
             is_accepted = self._membership.phones.add_registration(ticket.voter)
         elif member.signing_key or not member.is_intermittent:
-            self._record_duplicate(ticket)
-            raise RefusalError("other_key", f"voter {ticket.voter} has another key")
+            raise self._view.refuse_other_key(ticket)
         if not is_accepted:
             raise RefusalError("overloaded", "too many phones wait for a decision", 60)
         self._send_body(request, 202)
-
-    def _record_duplicate(self, ticket: Ticket) -> None:
-        """The removal of that index then needs `--force`, since it would hit the other device."""
-        with contextlib.suppress(RefusalError):
-            member = self._view.verify_ticket(ticket)
-            registered = self._history.epoch.registry.find_member(ticket.voter)
-            if registered is not None and member.public_key != registered.public_key:
-                record_duplicate_index(self._disk, ticket.voter)
 
     def _verify_request(self, signed: Signed, statement_type: type[_Statement]) -> _Statement:
         """An expired phone is registered again. Until then, it can confirm and read."""
@@ -281,7 +270,8 @@ class Routes:
         round_number, voter = confirmation.round_number, confirmation.voter
         self._phone_limiter.take_token(voter, self._clock.now)
         if request.body.evidence is not None:
-            self._evidence.add_certificate(request.body.evidence)
+            is_list_verified = request.parameters.issued is not None
+            self._evidence.add_certificate(request.body.evidence, is_list_verified)
             self._outbox.notify_progress()  # the driver logs a contradiction
         if round_number > self._history.last_final_round:
             raise RefusalError("unavailable", f"round {round_number} is not decided on this server")
