@@ -195,3 +195,63 @@ def test_label_archive_that_outlives_the_state_is_compared_too(network, python_p
 
     with pytest.raises(RefusedError, match="another result of round 2; the operator must"):
         phone.run_visit(archive, backlog=1)
+
+
+def test_phone_discards_the_rounds_of_a_lost_list_without_a_lineage(network, phone):
+    """recovery-32."""
+    decide_rounds(network, [1])
+    network.publish_list(first_replaced_round=2)
+    decide_rounds(network, [2, 3], seed=20)
+    phone.run_visit()
+    network.restore_lists(1)
+    decide_rounds(network, [2, 3])
+    network.issue_list(200, first_replaced_round=3)
+
+    assert phone.run_visit() == ["discard 2", *list_label_lines([2, 3]), "NOT_VOTED"]
+
+
+@pytest.mark.parametrize(
+    ("hash_prefixes", "archived_round"),
+    [({}, 3), ({}, 2), ({0: b""}, 3)],
+    ids=["release_0_3_0", "release_0_3_0_with_skipped_round", "fetched_on_demand"],
+)
+def test_label_archive_is_compared_after_a_discard(
+    network, python_phone, hash_prefixes, archived_round
+):
+    """recovery-32 and recovery-35: the state has no hash of an archived round."""
+    phone, archive = Phone(python_phone.directory, TASK), LabelArchive(python_phone.directory)
+    decide_rounds(network, range(1, 5))
+    phone.run_visit(archive)
+    archive.discard_rounds(archived_round + 1)
+    state = read_state(python_phone.state_path)
+    state.hash_prefixes = hash_prefixes
+    write_state(python_phone.state_path, state)
+    decide_rounds(network, range(2, 5), seed=20)
+    network.publish_list(first_replaced_round=4)
+
+    with pytest.raises(RefusedError, match=f"another result of round {archived_round};"):
+        phone.run_visit(archive, backlog=1)
+
+    network.publish_list(first_replaced_round=2)
+    phone.run_visit(archive)
+    assert np.array_equal(archive.read_labels(2).labels, network.labels[2].vector)
+
+
+def test_evidence_of_a_lost_list_is_not_repeated_under_the_list_of_a_recovery(network, phone):
+    """recovery-34."""
+
+    def recover_servers(_, build_answer):
+        network.restore_lists(1)
+        network.issue_list(200, first_replaced_round=1)
+        return build_answer()
+
+    network.issue_list(100)
+    decide_rounds(network, [1])
+    phone.run_visit()
+    decide_rounds(network, [1], seed=20)
+    network.intercept_answers("confirmation", recover_servers)
+
+    phone.run_visit()
+
+    assert {r.query["issued"] for r in network.requests if r.body.evidence} == {"100"}
+    assert phone.run_visit() == ["discard 1", "labels 1 7", "NOT_VOTED"]

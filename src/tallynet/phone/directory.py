@@ -127,6 +127,7 @@ class PhoneDirectory:
     def write_state(self, state: PhoneState) -> None:
         if state.generation != self._generation:  # first, so that a crash repeats it
             self.archive.discard_rounds(state.first_discarded_round)
+            self._import_archived_result(state)
             self._generation = state.generation
         write_state(self.state_path, state)
         held, stored = state.server_list, self._address_list
@@ -150,9 +151,15 @@ class PhoneDirectory:
                 state.fallback_list = stored
 
     def _import_archived_result(self, state: PhoneState) -> None:
-        """The label archive can outlive a state, and must be of the servers' chain too."""
+        """The label archive must be of the servers' chain too, and can have rounds without a hash.
+
+        It outlives a state, has rounds that were fetched on demand, or is of release 0.3.0.
+        """
+        hashed_round = state.imported_result[0] if state.imported_result else 0
+        if state.find_hash_prefix(state.last_final_round):
+            hashed_round = max(hashed_round, state.last_final_round)
         with contextlib.suppress(OperatorError):  # a damaged file is never served
-            if (number := self.archive.find_last_round()) > state.last_final_round and (
+            if (number := self.archive.find_last_round()) > hashed_round and (
                 labels := self.archive.read_labels(number)
             ):
                 state.imported_result = (number, bytes.fromhex(labels.decision_hash))

@@ -33,7 +33,8 @@ async def fetch_state(
     status = require_section(answer.status, "status")
     settings = _decode_settings(answer) if serves_results else None
     served_round = decode_result(answer.signed).round_number if answer.signed else 0
-    if served_round != state.last_final_round + 1 and not state.contradiction:
+    is_linked = served_round == state.last_final_round + 1 and not _has_only_older_hash(state)
+    if not (is_linked or state.contradiction):
         await _verify_held_results(session, url, answer, served_round, serves_results)
     if state.contradiction is not None:
         return status
@@ -101,11 +102,19 @@ async def _verify_held_results(
         serves_results or held_hash is None or state.has_other_hash(number, held_hash)
     ):
         rounds.append(number)
-    if state.imported_result and number < state.imported_result[0] < served_round - 1:
+    if state.imported_result and (
+        number < state.imported_result[0] < served_round - 1 or _has_only_older_hash(state)
+    ):
         rounds.append(state.imported_result[0])
     for round_number in rounds:
         if round_number <= require_section(answer.status, "status").last_final_round:
             _compare_result(session, await fetch_old_result(session, url, round_number))
+
+
+def _has_only_older_hash(state: PhoneState) -> bool:
+    """A discard can leave a last final round that the phone has skipped."""
+    number, imported = state.last_final_round, state.imported_result
+    return imported is not None and imported[0] < number and not state.find_hash_prefix(number)
 
 
 def _compare_result(session: Session, certificate: Signed) -> bool:

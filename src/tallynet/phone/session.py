@@ -130,11 +130,13 @@ class Session:
             if state.generation != generation:  # by a concurrent request
                 raise RoundsReplacedError
             named_list = newest_list
-            newest_list, _ = follow_lists(named_list, answer.server_lists)
+            newest_list, first_round = follow_lists(named_list, answer.server_lists)
             received_lists += answer.server_lists
             is_continued = len(answer.server_lists) >= MAX_LIST_COUNT or answer.repeat is not None
             if newest_list is named_list or not is_continued:
                 break
+            if first_round and body is not None and body.evidence is not None:
+                raise ServerError("not_sent", "a server list may replace the evidence's round")
         self._store_lists(received_lists, url, address_list)
         if answer.repeat is not None:
             raise VerificationError("the answer asks for a repetition, and has no later list")

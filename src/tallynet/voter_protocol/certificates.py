@@ -126,7 +126,10 @@ def _list_replaced_rounds(held: ServerList, adopted: ServerList) -> list[int]:
         unshared = set()
     else:
         unshared = {item for item in unshared if item.list_id > held.sequence}
-    return [adopted.first_replaced_round, *(item.first_round for item in unshared)]
+    rounds = [adopted.first_replaced_round, *(item.first_round for item in unshared)]
+    if held.lineage is None and adopted.sequence == held.sequence:  # a restore has lost `held`
+        rounds.append(held.first_replaced_round)
+    return rounds
 
 
 def is_contradiction(held: Result, received: Result) -> bool:

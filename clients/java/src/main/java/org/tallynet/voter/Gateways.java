@@ -139,6 +139,11 @@ final class Gateways {
                         !isRepeated, "the answer asks for a repetition, and has no later list");
                 return new Answer(response.status, answer);
             }
+            boolean hasEvidence = body != null && new Body(body, false).hasSection(Body.EVIDENCE);
+            if (hasEvidence && firstReplacedRound != Integer.MAX_VALUE) {
+                throw new ServerFailure(
+                        "not_sent", "a server list may replace the evidence's round");
+            }
         }
     }
 

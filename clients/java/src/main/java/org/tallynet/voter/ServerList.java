@@ -132,6 +132,9 @@ final class ServerList {
             unshared.removeIf(item -> next.sequence - 1 == sequence || item.getKey() <= sequence);
         }
         int firstRound = next.firstReplacedRound > 0 ? next.firstReplacedRound : Integer.MAX_VALUE;
+        if (issueTime == 0 && next.sequence == sequence && firstReplacedRound > 0) {
+            firstRound = Math.min(firstRound, firstReplacedRound); // a restore has lost this list
+        }
         return unshared.stream().map(Map.Entry::getValue).reduce(firstRound, Math::min);
     }
 
