@@ -24,6 +24,7 @@ class InMemoryPeer:
             "cause": "none",
             "slice_count": 1,
             "key_sequence": 0,
+            "unconfirmed_decision_count": 0,
             "registered_count": 10,
         }
         settings |= status_changes

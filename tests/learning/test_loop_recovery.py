@@ -144,6 +144,36 @@ def test_running_loop_neither_votes_nor_distills_on_another_chain(path, last_fin
     assert learner.distilled_rounds == peer.submitted_rounds == [1, 2]
 
 
+@pytest.mark.parametrize("has_previous_labels", [False, True])
+def test_running_loop_stops_if_a_recovery_has_opened_its_last_round(path, has_previous_labels):
+    """recovery-33."""
+    peer = InMemoryPeer()
+    loop = TrainingLoop(RecordingLearner(), TASK, peer, path, timeout_seconds=0)
+    loop.run_until(2)
+    peer.status.last_final_round, peer.get_record = 1, Mock(side_effect=NOT_FINAL)
+    peer.errors["get_labels"] = [] if has_previous_labels else [NOT_FINAL]
+
+    with pytest.raises(OperatorError, match=r"^round 2 of checkpoint .* is not final"):
+        loop.run_until(3)
+
+
+@pytest.mark.parametrize("changes", [{"unconfirmed_decision_count": 1}, {"state": "catching_up"}])
+def test_running_loop_waits_for_a_last_round_that_may_become_final_again(path, changes):
+    def get_record(round_number, timeout):
+        if next(call_counter) < 5:
+            vars(peer.status).update(changes)
+            raise NOT_FINAL
+        return InMemoryPeer.get_record(peer, round_number)
+
+    loop = TrainingLoop(learner := RecordingLearner(), TASK, peer := InMemoryPeer(), path)
+    loop.run_until(2)
+    peer.status.last_final_round, peer.get_record, call_counter = 1, get_record, itertools.count()
+
+    loop.run_until(3)
+
+    assert learner.distilled_rounds == [1, 2, 3]
+
+
 def test_checkpoint_of_format_1_resumes_and_a_later_format_is_refused(path):
     store_rounds(path, 1)
     rewrite_header(path, format_version=1, decision_hash=None)

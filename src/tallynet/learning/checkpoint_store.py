@@ -37,6 +37,7 @@ class CheckpointStore:
         is_current = tasks.task.has_digest(status.task_digest)
         digest = status.task_digest if is_current else tasks.task.compute_digest()
         self.header = CheckpointHeader(type(learner).__name__, digest, status.genesis_digest, 0)
+        rounds.check_history = self._check_completed_round
         if not is_existing_path(self.path):
             with lock_checkpoint(self.path):
                 if not is_existing_path(self.path):
@@ -103,6 +104,16 @@ class CheckpointStore:
         self._rounds.retry_round_request(header.round, check_history)
         self._tasks.resume_learner(header, state)
         self.header, self._version = header, version
+
+    def _check_completed_round(self) -> None:
+        """A recovery can open that round again, which may then wait for this learner's vote."""
+        header = self.header
+        if header.round and self._rounds.is_round_undecided(header.round):
+            try:
+                self.check_chain(header, self._rounds.get_request_timeout())
+            except (api.NotFinalError, api.RoundNotOpenError) as error:
+                if self._rounds.is_round_undecided(header.round):
+                    raise self._describe_mismatch(header, "is not final on this peer") from error
 
     def _describe_mismatch(self, header: CheckpointHeader, reason: str) -> ChainMismatchError:
         return ChainMismatchError(

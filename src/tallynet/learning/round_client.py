@@ -41,6 +41,8 @@ class RoundClient:
 
     def __init__(self, client: api.Client, timeout_seconds: float | None) -> None:
         self._client = client
+        # It is called whenever a round is not final, and raises if no wait can change that.
+        self.check_history: Callable[[], None] = lambda: None
         self._has_default_timeout = timeout_seconds is None
         is_long = isinstance(client, api.Client) and client.is_peer_intermittent
         default_seconds = LONG_ROUND_TIMEOUT_SECONDS if is_long else DEFAULT_TIMEOUT_SECONDS
@@ -58,6 +60,12 @@ class RoundClient:
             return status
 
         return self.retry_round_request(next_round, request_status)
+
+    def is_round_undecided(self, round_number: int) -> bool:
+        """Return False also if the peer is not ready, and so may lack decisions."""
+        status = self._request_status()
+        last_decided_round = status.last_final_round + status.unconfirmed_decision_count
+        return status.state == "ready" and last_decided_round < round_number
 
     def fetch_labels(
         self,
@@ -109,6 +117,9 @@ class RoundClient:
             try:
                 return request()
             except _TRANSIENT_ERRORS as error:
+                if isinstance(error, api.NotFinalError | api.RoundNotOpenError):
+                    with contextlib.suppress(*_TRANSIENT_ERRORS):
+                        self.check_history()
                 if self._has_default_timeout:  # intermittent peers may join during a wait
                     with contextlib.suppress(*_TRANSIENT_ERRORS):
                         self._request_status()
