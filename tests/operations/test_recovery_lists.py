@@ -135,6 +135,34 @@ def test_phone_follows_a_second_recovery_from_a_later_backup(start_network, has_
     assert phone.read_labels(1)[0] == 1
 
 
+def test_second_recovery_repeats_a_revocation_that_the_first_has_overtaken(start_network, tmp_path):
+    """recovery-36."""
+
+    def give_order(orders):
+        key_orders.submit_orders(network.client, orders, HANG_TIMEOUT_SECONDS)
+        return orders[-1]
+
+    network = start_network(1, 1)
+    revoked = give_order(key_orders.add_enrollment_key(network.directory, tmp_path / "first", 9))
+    network.back_up_servers("backup")
+    old_directory = network.copy_operator_directory("operator")
+    key_id = key_orders.format_key_id(revoked.public_key)
+    give_order(key_orders.revoke_enrollment_key(network.directory, key_id))
+    lost = give_order(key_orders.add_enrollment_key(network.directory, tmp_path / "second", 9))
+    network.restore_servers("backup")
+    network.run_recovery(0, old_directory)
+    while network.client.get_status().key_sequence < lost.sequence:
+        run_command("gateway", "publish", old_directory, network.peer_path)
+
+    output = network.run_recovery(0)
+
+    keyring = read_network_keyring(read_genesis(network.directory), network.client)
+    assert keyring.enrollment_orders == ()
+    assert f"Revoked enrollment key {key_id} again" in output
+    assert f"enroll {key_orders.format_key_id(lost.public_key)}" in output
+    assert "Revoked" not in network.run_recovery(0)
+
+
 def test_retry_publishes_the_list_although_the_restored_chain_has_no_phone(start_network):
     """operator-6."""
     network = start_network(1)

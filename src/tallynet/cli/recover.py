@@ -12,12 +12,15 @@ from tallynet.cluster.damaged_peers import (
     describe_gap,
     read_last_stored_height,
 )
-from tallynet.cluster.ledger import read_ledger
+from tallynet.cluster.key_orders import format_key_id
+from tallynet.cluster.ledger import Ledger, read_ledger
 from tallynet.cluster.recovery import (
     has_recovery_decision,
+    list_overtaken_orders,
     record_applied_removals,
     recover_network,
     repeat_reverted_removals,
+    repeat_revocation,
     require_key_orders,
     select_unremoved_peers,
     withdraw_doubtful_orders,
@@ -29,6 +32,7 @@ from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.protocol.interface import Status
 from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.settings_history import decode_changes
 from tallynet.runtime.api.bodies import PeerStatus
 from tallynet.runtime.api.diagnosis import HEALTHY_CAUSES
@@ -68,7 +72,8 @@ def recover_without_quorum(
     client.prepare_recovery(timeout)
     first_status = client.get_status()
     last_round = first_status.last_final_round
-    doubtful = read_ledger(directory).withdraw_doubtful_orders(first_status.key_sequence)
+    ledger = read_ledger(directory)  # before a signature merges the chain into it
+    doubtful = ledger.withdraw_doubtful_orders(first_status.key_sequence)
     if after_round != last_round:
         open_round = last_round + (2 if first_status.unconfirmed_decision_count else 1)
         removal = " The lost peers are removed, and must never run again." if lost_peers else ""
@@ -97,6 +102,7 @@ def recover_without_quorum(
     heights = ended_heights if ballot_heights is None else ballot_heights
     is_published = _publish_list(directory, client, heights, timeout)
     require_key_orders(directory, client)
+    _restore_overtaken_orders(directory, client, ledger, timeout)
     if unremoved and (ended_heights or is_published):  # an adopted proposal has no removals
         raise OperatorError(
             f"the network has a quorum again, but has not removed {format_peers(unremoved)}; "
@@ -113,6 +119,35 @@ def recover_without_quorum(
             "the network had accepted it, repeat `tallynet membership revoke` and `submit`.",
             err=True,
         )
+
+
+def _restore_overtaken_orders(
+    directory: Path, client: Client, ledger: Ledger, timeout_seconds: float
+) -> None:
+    """Only a revocation is signed again: any other order could undo a later one."""
+    orders = list_overtaken_orders(directory, client, ledger)
+    keyring = ledger.build_keyring(Keyring.from_genesis(read_genesis(directory)))
+    if any(order.public_key == keyring.operator_public_key for order in orders):
+        raise OperatorError(
+            "the network has a quorum, but a recovery with an older ledger has reverted a rotation "
+            "of the operator key; run `tallynet keys rotate` in the directory of that recovery, "
+            "and give the later orders again"
+        )
+    if others := [_describe_order(order) for order in orders if order.action != "revoke"]:
+        click.echo(
+            "Warning: later orders have overtaken these, which the chain lacks, so give them again "
+            f"if you need them: {'; '.join(others)}.",
+            err=True,
+        )
+    for key_id in sorted({format_key_id(o.public_key) for o in orders if o.action == "revoke"}):
+        repeat_revocation(directory, client, key_id, timeout_seconds)
+        click.echo(f"Revoked enrollment key {key_id} again, since the chain lacked that order.")
+
+
+def _describe_order(order: KeyOrder) -> str:
+    if order.action == "configure":
+        return format_changes(decode_changes(order))
+    return f"{order.action} {format_key_id(order.public_key)}"
 
 
 def _describe_doubtful_orders(orders: list[KeyOrder]) -> str:

@@ -7,14 +7,20 @@ from pathlib import Path
 
 from tallynet.client import ApiError, Client
 from tallynet.cluster.decisions import RemovalReader, iterate_decisions
-from tallynet.cluster.key_orders import select_next_orders
-from tallynet.cluster.ledger import read_ledger, write_ledger
+from tallynet.cluster.key_orders import (
+    revoke_enrollment_key,
+    select_next_orders,
+    submit_orders,
+)
+from tallynet.cluster.ledger import Ledger, read_ledger, write_ledger
 from tallynet.cluster.removals import submit_batch
+from tallynet.cluster.server_lists import read_network_keyring
 from tallynet.cluster.signer import sign_as_operator
 from tallynet.cluster.signing import sign_removals
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.protocol.genesis import Removal
+from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.runtime.api.bodies import RecoveryRequest
@@ -125,3 +131,38 @@ def require_key_orders(directory: Path, client: Client) -> None:
             "the network has a quorum, but lacks key orders of the ledger; finish with "
             "`tallynet keys list --output` and `keys submit`, then repeat this command"
         )
+
+
+def list_overtaken_orders(directory: Path, client: Client, ledger: Ledger) -> list[KeyOrder]:
+    """Return the orders on keys and settings whose effect the chain lacks, and can no longer get.
+
+    A recovery with an older ledger has published a list with a higher sequence.
+    """
+    orders = [
+        order
+        for order in (*ledger.applied_orders, *ledger.pending_orders)
+        if order.action in ("rotate", "enroll", "revoke")
+        or order.sequence in ledger.effective_sequences
+    ]
+    if not orders:
+        return []
+    network = read_network_keyring(read_genesis(directory), client)
+    recorded = {(order.action, order.public_key) for order in network.orders}
+    enrolled = {order.public_key for order in network.enrollment_orders}
+    return [
+        order
+        for order in orders
+        if order.sequence <= network.sequence
+        and (order.action, order.public_key) not in recorded
+        and (order.action != "revoke" or order.public_key in enrolled)
+    ]
+
+
+def repeat_revocation(directory: Path, client: Client, key_id: str, timeout_seconds: float) -> None:
+    try:
+        submit_orders(client, revoke_enrollment_key(directory, key_id, client), timeout_seconds)
+    except (OperatorError, OSError) as error:
+        raise OperatorError(
+            f"the network has a quorum, but a recovery has reverted the revocation of enrollment "
+            f"key {key_id}, and repeating it has failed: {error}"
+        ) from error
