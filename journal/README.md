@@ -616,6 +616,12 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [pilot-2: a visit votes text that its user has deleted](bugs/pilot-2-visit-votes-deleted-text.md)
 - [pilot-3: a mistyped removal locked out a future phone](bugs/pilot-3-removal-of-an-unissued-index.md)
 - [pilot-4: a cohort minimum waits for servers that never vote](bugs/pilot-4-cohort-minimum-waits-for-servers.md)
+- [recovery-31: signed reads hid a duplicate index, so its revocation removed the registered phone](bugs/recovery-31-signed-read-hides-a-duplicate-index.md)
+- [recovery-32: a phone that was updated between two recoveries kept replaced labels](bugs/recovery-32-updated-phone-keeps-rounds-of-a-lost-list.md)
+- [recovery-33: a running learner waited for a round that needed its own vote](bugs/recovery-33-running-learner-waits-for-a-replaced-round.md)
+- [recovery-34: after a recovery, a phone of 0.3.0 stopped all gateways](bugs/recovery-34-old-phone-stops-the-gateways.md)
+- [recovery-35: labels that were fetched on demand survived the remedy for a rollback](bugs/recovery-35-fetched-labels-survive-a-discard.md)
+- [recovery-36: a repeated recovery dropped the revocation of an enrollment key](bugs/recovery-36-second-recovery-drops-a-revocation.md)
 - [reports-1: an accepted URL disconnected phones](bugs/reports-1-url-published-as-typed.md)
 - [reports-2: an enrollment key installed an obsolete server list](bugs/reports-2-enrollment-key-obsolete-list.md)
 - [reports-3: `gateway publish --add` could stop all receipts](bugs/reports-3-list-without-a-running-quorum.md)
