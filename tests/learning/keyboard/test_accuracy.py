@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from tallynet.cli.main import main
 from tallynet.cluster.creation import build_first_settings
@@ -85,5 +86,6 @@ def test_printed_options_create_a_network_with_the_accuracy_probes(tmp_path, tas
     assert result.exit_code and "expected 4 to" in result.output
     assert CliRunner().invoke(main, arguments + task.format_init_options().split()).exit_code == 0
     genesis = Genesis.decode_record((tmp_path / "network" / "genesis.msgpack").read_bytes())
-    assert genesis.settings == build_first_settings(task.create_settings())
+    expected = replace(build_first_settings(task.create_settings()), expire_after_rounds=3)
+    assert genesis.settings == expected
     assert genesis.settings.has_accuracy_probes

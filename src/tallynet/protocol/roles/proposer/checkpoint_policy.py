@@ -130,7 +130,10 @@ class CheckpointPolicy:
             return Mark.CHECKPOINT_FOR_RENEWAL
         if is_ending or supervisor.has_all_announcements:
             return None
-        if self._returned.is_renewal_due or supervisor.losses.list_proven_losses(LossKind.READ):
+        # An abort may have left them out for their partial links, which would cause the next one.
+        has_time = not supervisor.has_enough_votes or supervisor.awaits_storage
+        is_due = self._returned.is_renewal_due and (has_time or self._epoch.attempt == 1)
+        if is_due or supervisor.losses.list_proven_losses(LossKind.READ):
             return Mark.CHECKPOINT_FOR_RENEWAL
         if (
             self._is_recording_due() and not self._may_have_rival(fleet)

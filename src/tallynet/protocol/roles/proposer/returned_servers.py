@@ -16,7 +16,7 @@ from tallynet.protocol.placement.redundancy import (
     find_unused_servers,
     has_most_holders,
 )
-from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Checkpoint, Final
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Checkpoint, Decision, Final
 
 # Of decisions. Partial links that last cost about one checkpoint in this many rounds.
 MAX_LOOKBACK_COUNT = 64
@@ -69,10 +69,7 @@ class ReturnedServers:
         """With many partial links, each poll reaches other servers, so no set repeats."""
         heights = self._history.list_heights(self._epoch.round_number)
         earlier = range(heights.start, self._epoch.height)[-MAX_LOOKBACK_COUNT:]
-        outcomes = (self._history.get_decision(height).outcome for height in earlier)
-        return sum(
-            isinstance(item, Checkpoint) and bool(item.returned_servers) for item in outcomes
-        )
+        return sum(bool(_get_renewed_servers(self._history.get_decision(h))) for h in earlier)
 
     def _count_futile_renewals(self) -> int:
         """Count these servers' renewals since a `Final` last listed them all as reachable.
@@ -85,12 +82,19 @@ class ReturnedServers:
         for earlier in reversed(range(max(BOOTSTRAP_HEIGHT, height - MAX_LOOKBACK_COUNT), height)):
             decision = self._history.get_decision(earlier)
             if isinstance(decision.outcome, Checkpoint):
-                if decision.outcome.returned_servers == self.peers:
+                if _get_renewed_servers(decision) == self.peers:
                     was_listed = self.peers <= self._history.get_decision(earlier - 1).reachable
                     count += not (was_listed and has_final)
-                renewed |= decision.outcome.returned_servers
+                renewed |= _get_renewed_servers(decision)
             elif isinstance(decision.outcome, Final):
                 if renewed <= decision.reachable:
                     break
                 has_final |= self.peers <= decision.reachable
         return count
+
+
+def _get_renewed_servers(decision: Decision) -> PeerSet:
+    """A checkpoint that keeps the layout names returned servers too, but gives them no role."""
+    if not isinstance(decision.outcome, Checkpoint):
+        return NO_PEERS
+    return decision.outcome.returned_servers & decision.reachable
