@@ -32,4 +32,5 @@ Beyond it, a phone that returns finds the other result and stops, and its eviden
 
 ## Cost in the simulator
 
-Seed 2125 on `adf54c34` stalled: its connected core was a bare quorum only with a phone that had just returned. That is the price of this rule, so the liveness phases now also give the core a quorum of the opening registry.
+Seed 2125 on `adf54c34` stalled: its connected core was a bare quorum only with a phone that had just returned. That is the price of this rule, so the liveness phases now also give the core that majority of the opening registry.
+Both phases share that rule, and with it the older one that the phones which a round expires still count.

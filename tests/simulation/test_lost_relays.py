@@ -157,7 +157,7 @@ def test_children_of_a_relay_that_falls_silent_fetch_only_their_missing_chunks(c
     simulation.wait_for_catch_up(children, FIXED_RATES.retry_delay_seconds)
     starts = {sender: request.start for sender, _, request in requests if sender in children}
     pushed = {destination for _, destination, notice in notices if notice.entry}
-    assert starts and min(starts.values()) >= chunk_index
+    assert 2 * len(starts) > len(children) and min(starts.values()) >= chunk_index
     assert set(children) <= starts.keys() | pushed  # a delegate's copy can come first
 
 

@@ -90,14 +90,15 @@ class FaultBounds:
             return NO_PEERS
         peers = chain.epoch.registry.indices | final.expired_phones & chain.epoch.registry.expired
         opening = chain.get_epoch(chain.list_attempt_heights(number, 1)[0]).registry
-        groups = [peers] if final.expired_phones else []
-        if peers - opening.indices and opening.has_intermittent_peers:
-            groups.append(peers & opening.indices)
         percent = chain.epoch.settings.quorum_percent
-        lacking = (
-            item for item in groups if len(item & core) < compute_minimum(len(item), percent)
-        )
-        return next(lacking, NO_PEERS)
+        if final.expired_phones and len(peers & core) < compute_minimum(len(peers), percent):
+            return peers
+        if peers <= opening.indices or not opening.has_intermittent_peers:
+            return NO_PEERS
+        count = len(opening.indices)  # a peer that was removed while silent stays in the total
+        majority = min((count + len(opening.acceptors)) // 2 + 1, compute_minimum(count, percent))
+        peers &= opening.indices
+        return peers if len(peers & core) < min(majority, len(peers)) else NO_PEERS
 
     def _can_certify(self, peers: PeerSet, height: int) -> bool:
         """Phones need a quorum of the server list. A wiped server signs once it is renewed."""

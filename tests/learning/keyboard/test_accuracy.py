@@ -9,7 +9,6 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from tallynet.cli.main import main
-from tallynet.cluster.creation import build_first_settings
 from tallynet.dashboard.page import render_page
 from tallynet.dashboard.snapshot import SnapshotReader
 from tallynet.learning import TrainingLoop
@@ -86,6 +85,7 @@ def test_printed_options_create_a_network_with_the_accuracy_probes(tmp_path, tas
     assert result.exit_code and "expected 4 to" in result.output
     assert CliRunner().invoke(main, arguments + task.format_init_options().split()).exit_code == 0
     genesis = Genesis.decode_record((tmp_path / "network" / "genesis.msgpack").read_bytes())
-    expected = replace(build_first_settings(task.create_settings()), expire_after_rounds=3)
+    defaults = {"cluster_version": 8, "requires_signed_reads": True, "expire_after_rounds": 3}
+    expected = replace(task.create_settings(), **defaults)
     assert genesis.settings == expected
     assert genesis.settings.has_accuracy_probes

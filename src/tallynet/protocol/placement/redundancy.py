@@ -63,7 +63,7 @@ def has_most_holders(layout: Layout, peers: PeerSet) -> bool:
     return 2 * len(layout.repairers & peers) > len(layout.repairers)
 
 
-@lru_cache(maxsize=16)
+@lru_cache(maxsize=4)  # each entry keeps a layout, which has megabytes in a large fleet
 def compute_storage_requirement(layout: Layout, cell: Cell) -> StorageRequirement:
     """The absent servers count toward the loss, unless they would report their return."""
     servers, holder_count = layout.fleet_rule.servers - layout.leaving, len(cell.holders)
