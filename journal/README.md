@@ -372,6 +372,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-630: a removal waits minutes for the copy of small tallies](bugs/hang-630-removal-waits-for-many-small-blobs.md)
 - [hang-701: an overload that has ended delays the close](bugs/hang-701-stale-allowance-delays-the-close.md)
 - [hang-702: with lasting partial links, a round aborts again and again](bugs/hang-702-recovered-votes-behind-partial-links.md)
+- [hang-704: an incumbent that did not lead repeated its pre-vote without a pause](bugs/hang-704-incumbent-repeats-its-pre-vote.md)
 - [hang-710: one missing link kept released votes from being recovered](bugs/hang-710-relay-hides-a-released-holder.md)
 - [hang-711: a round that waits for its target registered no phone for 30 s](bugs/hang-711-arrived-burst-delays-a-registration.md)
 - [hang-712: the simulator took a long decoding for a busy loop](bugs/hang-712-false-busy-loop.md)

@@ -323,6 +323,7 @@ class Election:
         if not is_granted:
             self._outbox.count_mark(Mark.PRE_VOTE_REFUSED)
         is_retried = self._is_first and own_priority < Priority.LEADER  # with a higher priority
+        is_retried &= self._is_leading or own_priority is Priority.RESTARTED
         if not (self._is_elected or is_retried or (self._has_grant and self._is_required)):
             self._delay_pre_vote()
         self._clock.schedule_check(self._clock.now)
