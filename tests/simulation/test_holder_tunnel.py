@@ -100,3 +100,48 @@ def test_holder_that_has_answered_both_ways_and_stops_costs_no_tally_timeout():
     )
     start_peers(simulation, holders)
     assert set(voters) <= run_round(simulation, others).counted.keys()
+
+
+def split_three_servers(is_listed):
+    """Server 2 reaches only the outbound-only peers. The others hold two offline voters' votes."""
+    simulation, servers, _ = start_fleet(3, 0, 10)
+    voters, others = [11, 12], list(range(2, 11))
+    simulation.stop_peers([2])
+    run_round(simulation, [0, 1, *range(3, 13)])
+    admit_votes(simulation, voters)
+    simulation.stop_peers(voters)
+    cut_links(simulation, [2], servers[:2])
+    if is_listed:
+        simulation.wait_until(
+            lambda: simulation.chain.epoch.ledger.batches, TIMEOUT_SECONDS, "the checkpoint"
+        )
+    start_peers(simulation, [2])
+    submit_votes(simulation, [2])
+    simulation.wait_until(lambda: list_abort_reasons(simulation), 300, "the abort")
+    return simulation, voters, others
+
+
+def test_votes_that_a_checkpoint_has_listed_are_fetched_through_the_tunnel():
+    """durability-31: the recovered batch has the checksum of the released one."""
+    simulation, voters, others = split_three_servers(is_listed=True)
+    submit_votes(simulation, others)
+
+    assert simulation.wait_for_round(2, TIMEOUT_SECONDS).counted.keys() >= set(voters)
+
+
+def test_stopped_holder_does_not_keep_the_tunnel_from_asking_another():
+    """durability-32"""
+    simulation, voters, others = split_three_servers(is_listed=False)
+
+    def stop_holder(decision):
+        if getattr(decision.outcome, "recovered", ()):
+            simulation.scheduler.call_later(0, simulation.stop_peers, [0])
+
+    simulation.chain.on_decision.append(stop_holder)
+    simulation.wait_until(
+        lambda: list_recovered_voters(simulation), TIMEOUT_SECONDS, "the recovery"
+    )
+    submit_votes(simulation, others)
+
+    assert simulation.wait_for_round(2, TIMEOUT_SECONDS).counted.keys() >= set(voters)
+    assert simulation.nodes[0].process is None

@@ -104,7 +104,8 @@ class HolderTunnel:
         """
         time = self._routes[holder].answer_time if holder in self._routes else -math.inf
         start_time = self._clock.now - self._timing.tally_timeout_seconds
-        return time > max(start_time, self._detector.get_heard_time(holder))
+        is_recent = time > max(start_time, self._detector.get_heard_time(holder))
+        return is_recent and self._history.epoch.is_server(holder)
 
     def send_request(self, holder: int, request: _Request) -> None:
         """`holder` has had a route in this round."""
@@ -148,7 +149,9 @@ class HolderTunnel:
         paths = self._return_paths = {
             source: (intermediary, time)
             for source, (intermediary, time) in self._return_paths.items()
-            if start_time < time and self._detector.get_heard_time(source) <= time
+            if start_time < time
+            and self._detector.get_heard_time(source) <= time
+            and self._history.epoch.is_server(source)
         }
         return [
             (paths[peer][0], self._seal_message(peer, message))

@@ -270,10 +270,12 @@ class HeightStates:
         for height, expired in list(self._stores.items()):  # their folds may never finish
             if expired.epoch.round_number < self._history.first_retained_round:
                 self.unload_height(height)
+        height, outcome = decision.height, decision.outcome
+        for release in outcome.released if isinstance(outcome, Abort) else ():
+            self._close_batch_runners(release.height)
         for state in self._height_states.values():
             for runner in state.runners.values():
                 runner.handle_new_height()
-        height, outcome = decision.height, decision.outcome
         store, counts = self._stores.get(height), self._counts.get(height)
         is_released = isinstance(outcome, Abort) and outcome.batch is None
         if store is None or counts is None or counts.is_empty or is_released:
@@ -361,6 +363,12 @@ class HeightStates:
         if batch_checksum not in state.runners:
             self._add_runner(state, batch_checksum)
         return state.runners.get(batch_checksum)
+
+    def _close_batch_runners(self, height: int) -> None:
+        """A recovered batch can have the checksum of a released one, but needs no closed set."""
+        runners = self._height_states[height].runners if height in self._height_states else {}
+        for checksum in runners.keys() - {None}:
+            runners.pop(checksum).close()
 
     def _add_runner(self, state: HeightState, batch_checksum: int | None) -> None:
         """Do nothing if the chain has no such tasks."""

@@ -318,7 +318,9 @@ class FragmentReconstruction:
             return False
         silent = rebuild.silent_sources & rebuild.cell.rule.members
         tunnel = self._tunnel
-        holders = [peer for peer in silent if tunnel.find_route(peer) or tunnel.has_answered(peer)]
+        holders = list(filter(tunnel.find_route, silent))
+        # Their answers may wait behind votes. They come last, since they may also have stopped.
+        holders += [peer for peer in silent if peer not in holders and tunnel.has_answered(peer)]
         now, timeout = self._clock.now, self._timing.tally_timeout_seconds
         for peer in holders[: rebuild.cell.slice_count]:
             rebuild.tunnel_deadline = min(rebuild.tunnel_deadline, now + timeout)
