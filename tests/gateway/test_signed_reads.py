@@ -6,11 +6,14 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tallynet.cluster.key_orders import append_order
+from tallynet.cluster.signer import open_signer
 from tallynet.protocol.chain.duplicate_indices import read_duplicate_indices
 from tallynet.protocol.genesis import Removal, Settings
 from tallynet.protocol.records.settings_history import (
     OrderRefusedError,
     apply_changes,
+    build_settings_order,
 )
 from tallynet.simulation.server_lists import derive_simulated_key
 from tallynet.simulation.settings_orders import upload_task
@@ -190,3 +193,19 @@ def test_command_refuses_the_order_until_the_phones_sign(tmp_path):
                 assert "3 of 9 peers have voted" in run_command(*command, exit_code=1)
 
         assert "is recorded" in run_command(*command)
+
+
+def test_order_of_an_interrupted_command_is_checked_with_the_next_one(tmp_path):
+    """recovery-37."""
+    with processes.create_network(tmp_path, 1, 2, requires_signed_reads=False) as network:
+        network.start_servers(network.servers)
+        with open_signer(tmp_path, network.clients[0]) as signer:
+            append_order(signer, build_settings_order(ORDER))
+        publication = ("gateway", "publish", tmp_path, network.get_path(0))
+
+        assert "no round is final" in " ".join(run_command(*publication, exit_code=1).split())
+        assert network.clients[0].get_status().key_sequence == 0
+
+        run_command("settings", "set", tmp_path, network.get_path(0), "--signed-reads", exit_code=1)
+        run_command(*publication)
+        assert not network.clients[0].get_settings().orders

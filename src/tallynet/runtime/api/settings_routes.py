@@ -39,6 +39,14 @@ class SettingsRoutes:
 def check_last_order(driver: Driver, orders: Sequence[KeyOrder]) -> None:
     """Refuse a signed settings order that would have no effect, before a decision records it."""
     keyring, order = driver.peer.keyring, orders[-1]
+    for earlier in orders[:-1]:  # no `Final` judges signed reads, unlike the other settings
+        is_new = earlier.sequence > keyring.sequence
+        if is_new and (reason := _explain_signed_reads_refusal(driver, earlier)):
+            message = (
+                f"the earlier order {earlier.sequence} requires signed reads: {reason}. Repeat "
+                "`tallynet settings set --signed-reads`, which withdraws a refused order"
+            )
+            raise ApiError(422, "invalid_order", message)
     if order.action != "configure":
         return
     if order in keyring.orders:
@@ -46,11 +54,16 @@ def check_last_order(driver: Driver, orders: Sequence[KeyOrder]) -> None:
         raise ApiError(409, "replayed_order", message)
     if reason := driver.requests.find_order_refusal(keyring.select_orders(orders)):
         raise ApiError(422, "invalid_order", reason)
-    requires_signed_reads = decode_changes(order).get("requires_signed_reads")
-    is_required = keyring.settings.newest_settings.requires_signed_reads
-    if requires_signed_reads and not is_required and driver.peer.registry.phones:
-        reason = "only a listed gateway knows which phones sign their reads; submit the order there"
-        if (gateway := driver.peer.gateway) is None or (
-            reason := gateway.access.explain_order_refusal()
-        ):
-            raise ApiError(422, "invalid_order", reason)
+    if reason := _explain_signed_reads_refusal(driver, order):
+        raise ApiError(422, "invalid_order", reason)
+
+
+def _explain_signed_reads_refusal(driver: Driver, order: KeyOrder) -> str:
+    is_required = driver.peer.keyring.settings.newest_settings.requires_signed_reads
+    if order.action != "configure" or is_required or not driver.peer.registry.phones:
+        return ""
+    if not decode_changes(order).get("requires_signed_reads"):
+        return ""
+    if (gateway := driver.peer.gateway) is None:
+        return "only a listed gateway knows which phones sign their reads; submit the order there"
+    return gateway.access.explain_order_refusal()
