@@ -625,6 +625,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [recovery-34: after a recovery, a phone of 0.3.0 stopped all gateways](bugs/recovery-34-old-phone-stops-the-gateways.md)
 - [recovery-35: labels that were fetched on demand survived the remedy for a rollback](bugs/recovery-35-fetched-labels-survive-a-discard.md)
 - [recovery-36: a repeated recovery dropped the revocation of an enrollment key](bugs/recovery-36-second-recovery-drops-a-revocation.md)
+- [recovery-37: an interrupted order for signed reads escaped its check](bugs/recovery-37-interrupted-order-escapes-its-check.md)
+- [recovery-38: a label archive that was ahead of the servers was not compared](bugs/recovery-38-archive-ahead-of-the-servers.md)
 - [reports-1: an accepted URL disconnected phones](bugs/reports-1-url-published-as-typed.md)
 - [reports-2: an enrollment key installed an obsolete server list](bugs/reports-2-enrollment-key-obsolete-list.md)
 - [reports-3: `gateway publish --add` could stop all receipts](bugs/reports-3-list-without-a-running-quorum.md)

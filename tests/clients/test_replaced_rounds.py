@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tallynet.phone import Application, Phone, RefusedError
+from tallynet.phone import Application, Outcome, Phone, RefusedError
 from tallynet.phone.label_archive import LabelArchive
 from tallynet.phone.state import read_state, write_state
 from tallynet.voter_protocol.certificates import Signed
@@ -255,3 +255,19 @@ def test_evidence_of_a_lost_list_is_not_repeated_under_the_list_of_a_recovery(ne
 
     assert {r.query["issued"] for r in network.requests if r.body.evidence} == {"100"}
     assert phone.run_visit() == ["discard 1", "labels 1 7", "NOT_VOTED"]
+
+
+def test_label_archive_that_is_ahead_of_the_servers_stops_a_new_state(network, python_phone):
+    """recovery-38."""
+    phone, archive = Phone(python_phone.directory, TASK), LabelArchive(python_phone.directory)
+    decide_rounds(network, range(1, 6))
+    phone.run_visit(archive)
+    python_phone.state_path.unlink()
+    decide_rounds(network, [2, 3], seed=20)
+
+    report = phone.run_visit(archive, timeout=3, backlog=1)
+    assert (report.outcome, report.round_number) == (Outcome.TIMED_OUT, 1)
+
+    network.publish_list(first_replaced_round=2)
+    phone.run_visit(archive)
+    assert np.array_equal(archive.read_labels(2).labels, network.labels[2].vector)

@@ -38,17 +38,14 @@ async def fetch_state(
         await _verify_held_results(session, url, answer, served_round, serves_results)
     if state.contradiction is not None:
         return status
+    if state.imported_result and state.imported_result[0] > status.last_decided_round:
+        raise _describe_missing_result(f"of round {state.imported_result[0]}", status)
     if answer.signed is not None:
         await _accept_result(session, url, answer, backlog, settings)
     elif state.decided_result or not (
         status.last_final_round == status.last_decided_round == state.last_final_round
     ):
-        raise ServerError(
-            "stale",
-            f"no result after round {state.last_final_round}, with last_decided_round "
-            f"{status.last_decided_round}. If a restore has removed rounds from all servers, "
-            f"{_describe_remedy(status.last_decided_round + 1)}",
-        )
+        raise _describe_missing_result(f"after round {state.last_final_round}", status)
     if state.open_settings is None and state.contradiction is None:
         state.open_settings = settings
     return status
@@ -130,6 +127,14 @@ def _compare_result(session: Session, certificate: Signed) -> bool:
             message = f"the phone has stored another result of round {round_number}"
             raise ServerError("other_result", f"{message}; {_describe_remedy(round_number)}")
     return True
+
+
+def _describe_missing_result(position: str, status: Status) -> ServerError:
+    return ServerError(
+        "stale",
+        f"no result {position}, with last_decided_round {status.last_decided_round}. If a restore "
+        f"has removed rounds from all servers, {_describe_remedy(status.last_decided_round + 1)}",
+    )
 
 
 def _describe_remedy(round_number: int) -> str:
