@@ -111,7 +111,7 @@ class AttemptSequence:
     def handle_chunk_request(self, sender: int, request: ChunkRequest) -> None:
         if request.height == self._history.height and self.deciding_attempt is not None:
             self.deciding_attempt.relay.handle_chunk_request(sender, request)
-        elif self._chosen_chunks is not None:
+        elif self._chosen_chunks is not None and request.height <= self._history.height:
             self._chosen_chunks.handle_request(sender, request)
 
     def read_chosen_labels(self, round_number: int) -> Labels | None:
