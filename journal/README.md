@@ -375,6 +375,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-701: an overload that has ended delays the close](bugs/hang-701-stale-allowance-delays-the-close.md)
 - [hang-702: with lasting partial links, a round aborts again and again](bugs/hang-702-recovered-votes-behind-partial-links.md)
 - [hang-704: an incumbent that did not lead repeated its pre-vote without a pause](bugs/hang-704-incumbent-repeats-its-pre-vote.md)
+- [hang-705: a chunk request of a later height stopped a peer](bugs/hang-705-chunk-request-of-a-later-height.md)
 - [hang-710: one missing link kept released votes from being recovered](bugs/hang-710-relay-hides-a-released-holder.md)
 - [hang-711: a round that waits for its target registered no phone for 30 s](bugs/hang-711-arrived-burst-delays-a-registration.md)
 - [hang-712: the simulator took a long decoding for a busy loop](bugs/hang-712-false-busy-loop.md)
@@ -728,3 +729,6 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-703: a takeover at the straggler timeout lost a timely vote](bugs/vote-703-takeover-at-the-straggler-timeout.md)
 - [vote-763: a corrupt vote has the intact ones of its cell abandoned](bugs/vote-763-corrupt-vote-takes-its-cell-along.md)
 - [vote-d17: two processes with one key dropped a vote in a cell of three](bugs/vote-d17-duplicated-key-in-a-cell-of-three.md)
+- [votes-31, votes-35: a checkpoint took the quorum from a round in a long straggler wait](bugs/votes-31-checkpoint-takes-the-quorum.md)
+- [votes-32, votes-34: the proposer forgot a silent gateway's phones too early](bugs/votes-32-isolated-gateway-grants-leases.md)
+- [votes-33: a gateway that fell silent in one round cost its phones the next](bugs/votes-33-gateway-paused-in-the-previous-round.md)

@@ -12,7 +12,7 @@ A list also expired 10 s after it was sent, although the gateway could have rene
 
 ## Fix
 
-Gateways report to two distinct peers, beginning with the incumbent, and to any peer that asks. From cluster version 8 they also report an empty list, and a proposer asks for the lists and waits for them, at most 10 s. A list lasts 14 s. See [the decision](../decisions/unknown-means-wait.md).
+Gateways report to two distinct peers, beginning with the incumbent, and to any peer that asks. From cluster version 8 they also report an empty list, and a proposer asks for the lists and waits for them, at most 10 s. A list lasts 14 s, or [30 s](votes-32-isolated-gateway-grants-leases.md) if its gateway is silent. See [the decision](../decisions/unknown-means-wait.md).
 
 ## Cost
 

@@ -10,7 +10,7 @@ A round with enough votes got no checkpoint, since its `Final` was taken to be n
 
 ## Fix
 
-A round counts as ending only in the first 30 s and the last 16 s of its straggler wait. In between, every cause of a checkpoint applies, and folds do not yield. The checkpoint carries the timer.
+A round counts as ending only in the first 30 s and the last 16 s of its straggler wait. In between, every cause of a checkpoint applies, and folds do not yield. The checkpoint carries the timer. Changes that could take the quorum still wait for the result ([votes-31](votes-31-checkpoint-takes-the-quorum.md)).
 
 ## Cost
 

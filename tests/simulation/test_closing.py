@@ -17,6 +17,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     abort_attempt,
     admit_votes,
+    cut_links,
     deliver_message,
     get_status,
     list_checkpoints,
@@ -280,3 +281,53 @@ def test_attendance_without_a_quorum_lacks_no_acknowledged_vote():
     simulation.stop_peers({proposer, leader, *others[:3]})
 
     assert collect_attendances(simulation) <= {tuple(sorted(voters))}
+
+
+@pytest.mark.parametrize("change", ["removal", "join"])
+def test_change_takes_no_quorum_from_a_round_in_a_long_straggler_wait(change):
+    simulation, servers, _ = start_fleet(10, 0, straggler_timeout_seconds=120)
+    admit_votes(simulation, servers[:6])
+    if change == "removal":
+        simulation.request_removal(simulation.nodes[0].process, servers[4:6])
+    else:
+        simulation.add_node(build_member(10)).start_process()
+
+    simulation.wait_for_round(1, 130)
+
+
+def test_returning_phone_takes_no_quorum_from_a_round_in_a_long_straggler_wait():
+    simulation, servers, phones = start_fleet(
+        7, 4, straggler_timeout_seconds=120, expire_after_rounds=1
+    )
+    simulation.stop_peers(phones[-1:])
+    while phones[-1] not in simulation.chain.epoch.registry.expired:
+        run_round(simulation, servers + phones[:-1])
+    admit_votes(simulation, servers[:6])
+    simulation.start_peers(phones[-1:])
+
+    simulation.wait_for_round(simulation.last_final_round + 1, 130)
+
+
+def test_round_waits_for_the_phone_of_a_gateway_that_is_cut_off_from_the_servers():
+    simulation, voter = start_with_late_voter("phone")
+    gateway = simulation.nodes[voter].process.phone.list_gateways()[0]
+    servers = sorted(set(range(voter)) - {gateway})
+    cut_links(simulation, [gateway], servers)
+    simulation.scheduler.advance_time(2)
+    admit_votes(simulation, servers)
+
+    assert_vote_counts(simulation, voter, 20)
+
+
+def test_round_waits_for_the_phone_of_a_gateway_that_was_paused_in_the_previous_round():
+    simulation, voter = start_with_late_voter("phone")
+    admit_votes(simulation, [voter])
+    simulation.scheduler.advance_time(7)
+    gateway = simulation.nodes[voter].process.phone.list_gateways()[0]
+    simulation.nodes[gateway].process.pause()
+    servers = sorted(set(range(voter)) - {gateway})
+    submit_votes(simulation, servers)
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    admit_votes(simulation, servers)
+
+    assert_vote_counts(simulation, voter, 24)

@@ -44,7 +44,9 @@ class PhonePresence:
         self._clock = environment.clock
         self._timing = environment.identity.timing
         self._history = history
+        self._detector = detector
         self._view = view
+        self._heard_time = self._clock.now  # of any peer, as of the last search
         self._is_ready = is_ready
         self._reporter = ProposerReporter(environment, detector, history, RunningPhones)
         self._upload_reporter = ProposerReporter(environment, detector, history, UploadingPhones)
@@ -57,6 +59,7 @@ class PhonePresence:
 
     def add_phone(self, presence: Presence, send_status: Callable[[], None] | None) -> None:
         """Call `send_status` once the status or the list changes, or the time is up."""
+        self._check_isolation()
         self.check_timeouts()
         now, voter, status = self._clock.now, presence.voter, self._view.get_status()
         if (old := self._phones.get(voter)) is not None and old.send_status is not None:
@@ -121,6 +124,18 @@ class PhonePresence:
         self._reporter.report_phones(phones, *intervals, is_required)
         if has_version_8:
             self._upload_reporter.report_phones(self._uploading, *intervals)
+
+    def _check_isolation(self) -> None:
+        """No proposer would hear of the lease. The heartbeats can take a minute to show that."""
+        detector, seconds = self._detector, self._timing.takeover_delay_seconds
+        start_time = self._clock.now - seconds
+        if self._heard_time < start_time and len(self._history.epoch.registry.acceptors) > 1:
+            times = map(detector.get_heard_time, detector.list_heard_peers())
+            self._heard_time = max(times, default=-math.inf)
+            if self._heard_time < start_time:
+                raise RefusalError(
+                    "unavailable", f"this server has heard no peer for {seconds:g} s"
+                )
 
     def _scan_phones(self, has_changed: bool) -> None:
         now, open_round = self._clock.now, self._history.epoch.round_number

@@ -117,7 +117,7 @@ class CheckpointPolicy:
     def _has_waiting_phones(self) -> bool:
         """A checkpoint delays the votes in transit, so one that follows votes is spaced."""
         supervisor, timing = self._supervisor, self._timing
-        if not self._changes.has_many_phones or supervisor.is_ending:
+        if not self._changes.has_many_phones or supervisor.has_enough_votes:
             return False
         seconds = timing.abort_timeout_seconds if supervisor.report.admitted else 0
         return self._clock.check_deadline(self._start_time + seconds)
@@ -143,7 +143,9 @@ class CheckpointPolicy:
         if not self._changes:
             return None
         due_time = self._changes.start_time + delay
-        if self._changes.registrations:  # these phones are waiting to vote
+        if registrations := self._changes.select_registrations(
+            fleet
+        ):  # these phones are waiting to vote
             # The delay spaces a round's checkpoints. The first one follows none.
             is_first = self._epoch.height == self._epoch.round_height
             spacing = 0.0 if is_first else self._timing.checkpoint_delay_seconds
@@ -156,7 +158,7 @@ class CheckpointPolicy:
         joins, _, plan = self._changes.select_changes(fleet)
         is_outdated = plan.needs_layout or plan.leaving != self._epoch.layout.leaving
         has_changes = joins or plan.applied or plan.accepted or self._changes.key_orders
-        is_outdated |= bool(self._changes.registrations)
+        is_outdated |= bool(registrations)
         return Mark.CHECKPOINT_FOR_MEMBERSHIP if has_changes or is_outdated else None
 
     def _may_have_rival(self, fleet: FleetState) -> bool:

@@ -301,4 +301,11 @@ class DecisionBuilder:
         has_enough_votes, evidence = self._supervisor.has_enough_votes, self._evidence
         if self._scan.is_partial:  # a leaving server may have a released vote of another window
             evidence = replace(evidence, taking_over=leader.promised.members)
-        return FleetState(reachable, leader.promised, evidence, has_enough_votes=has_enough_votes)
+        is_waiting = self._supervisor.phase is Phase.AWAITING_STRAGGLERS
+        return FleetState(
+            reachable,
+            leader.promised,
+            evidence,
+            has_enough_votes=has_enough_votes,
+            sufficient_voters=self._supervisor.admitted if is_waiting else NO_PEERS,
+        )

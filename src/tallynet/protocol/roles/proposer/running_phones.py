@@ -20,10 +20,8 @@ class RunningPhoneReports:
     def __init__(self, environment: Environment, detector: FailureDetector, history: History):
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._timing = timing = environment.identity.timing
+        self._timing = environment.identity.timing
         self._index = environment.identity.index
-        # A gateway can grant a lease, and fail just before it would repeat its report.
-        self._lifetime_seconds = timing.ping_timeout_seconds + timing.outage_timeout_seconds
         self._detector = detector
         self._epoch = epoch = history.epoch
         self._phones = epoch.registry.phones
@@ -55,10 +53,8 @@ class RunningPhoneReports:
 
     def find_unreported_gateways(self, admitted: PeerSet) -> PeerSet:
         """Return those whose reports are still awaited."""
-        gateways = PeerSet.from_indices(filter(self._lacks_report, self._gateways))
-        if not gateways or self._phones <= admitted:
-            return NO_PEERS
-        return NO_PEERS if self._clock.check_deadline(self._report_deadline) else gateways
+        gateways = PeerSet.from_indices(filter(self._is_report_awaited, self._gateways))
+        return NO_PEERS if not gateways or self._phones <= admitted else gateways
 
     def find_missing_phones(self, admitted: PeerSet) -> PeerSet:
         return self._collect_phones(self._running, admitted)
@@ -81,18 +77,36 @@ class RunningPhoneReports:
         delayed = (unconfirmed | self._delayed_phones) & missing
         return self._collect_phones(self._uploading, admitted) | delayed
 
-    def _lacks_report(self, gateway: int) -> bool:
+    def _is_report_awaited(self, gateway: int) -> bool:
+        detector, deadline = self._detector, self._report_deadline
         if (report := self._running.get(gateway)) is None:
-            return gateway not in self._absent
-        phones, time = report  # an empty report is not repeated
-        is_expired = bool(phones) and self._clock.now >= time + self._lifetime_seconds
-        return is_expired and gateway not in self._detector.suspected
+            if gateway in self._absent:
+                deadline = -math.inf
+            if gateway in detector.suspected - detector.refusing:  # it may hold phones' requests
+                heard_time = detector.get_heard_time(gateway)
+                deadline = max(deadline, heard_time + self._timing.failover_timeout_seconds)
+        else:
+            phones, time = report  # an empty report is not repeated
+            is_expired = phones and self._clock.now >= self._compute_expiry(gateway, time)
+            if not is_expired or gateway in detector.suspected:
+                return False
+        return not self._clock.check_deadline(deadline)
+
+    def _compute_expiry(self, gateway: int, report_time: float) -> float:
+        """A gateway can grant a lease, and exit just before it would repeat its report.
+
+        A silent one may be cut off and grant more, and its phones' next one may be silent too.
+        """
+        timing = self._timing
+        if gateway in self._detector.refusing:
+            return report_time + timing.ping_timeout_seconds + timing.outage_timeout_seconds
+        return report_time + timing.failover_timeout_seconds
 
     def _collect_phones(
         self, reports: dict[int, tuple[PeerSet, float]], admitted: PeerSet
     ) -> PeerSet:
         reported = NO_PEERS
-        for phones, time in reports.values():
-            if phones and not self._clock.check_deadline(time + self._lifetime_seconds):
+        for gateway, (phones, time) in reports.items():
+            if phones and not self._clock.check_deadline(self._compute_expiry(gateway, time)):
                 reported |= phones
         return reported and (reported & self._phones) - admitted

@@ -74,6 +74,10 @@ def _must_keep_quorum(fleet: FleetState) -> bool:
     return fleet.has_enough_votes and not fleet.is_final
 
 
+def _is_awaiting_stragglers(fleet: FleetState) -> bool:
+    return bool(fleet.sufficient_voters) and not fleet.is_final
+
+
 class PendingChanges:
     """The changes that were requested at one height. Each expires unless it is repeated.
 
@@ -92,6 +96,7 @@ class PendingChanges:
         self._timing = environment.identity.timing
         self._height = epoch.height
         self._registry = epoch.registry
+        self._leaving = epoch.layout.leaving
         self._accepted_peers = PeerSet.from_indices(history.keyring.accepted_removals)
         self._policy = RemovalPolicy(self._settings, history, released)
         self._accepted_time = math.inf  # since when the accepted removals have waited
@@ -101,7 +106,7 @@ class PendingChanges:
             is_first = epoch.height == epoch.round_height
             self._accepted_time = self._clock.now if is_first else -math.inf
         self._joins: dict[int, _Join] = {}
-        self.registrations: Registrations = {}  # a decision always applies them
+        self.registrations: Registrations = {}
         self._phone_batch: PhoneBatch | None = None
         self._phone_count = 0  # of `_joins`
         self._keyring = history.keyring
@@ -188,10 +193,13 @@ class PendingChanges:
             expired = idle and self._policy.limit_expiries(idle, fleet)
         if expired:
             self._outbox.count_mark(Mark.PHONES_EXPIRED)
-        registrations = dict(sorted(self.registrations.items()))
+        registrations = self.select_registrations(fleet)
         batch = None if _must_keep_quorum(fleet) else self._phone_batch
         has_changes = registrations or expired or batch
         return PhoneChanges(registrations, expired, batch) if has_changes else None
+
+    def select_registrations(self, fleet: FleetState) -> Registrations:
+        return {} if _is_awaiting_stragglers(fleet) else dict(sorted(self.registrations.items()))
 
     def answer_removals(self, fleet: FleetState, child_level: int) -> None:
         """`fleet` is from a poll that began after `removal_time`."""
@@ -211,7 +219,12 @@ class PendingChanges:
         self._unanswered = set()
 
     def select_changes(self, fleet: FleetState) -> Changes:
-        return self._plan_changes(fleet, [b for b in self._list_batches() if not b.is_dry_run])
+        """The removal of a voter could take the quorum from a round that has it."""
+        changes = self._plan_changes(fleet, [b for b in self._list_batches() if not b.is_dry_run])
+        is_voter_removed = collect_indices(changes.removals.applied) & fleet.sufficient_voters
+        if _is_awaiting_stragglers(fleet) and is_voter_removed:
+            return Changes((), (), RemovalPlan(leaving=self._leaving))
+        return changes
 
     def _list_batches(self) -> list[RequestedBatch]:
         """A forwarder keeps its position, so that its batches keep their priority."""
@@ -230,6 +243,7 @@ class PendingChanges:
             and join.forwarder in fleet.reachable
             and not (index in removals or index in imported)
             and (join.member.is_dialable or not _must_keep_quorum(fleet))
+            and not _is_awaiting_stragglers(fleet)
         )
         joins = self._limit_joins([self._joins[member.index] for member in candidates], fleet)
         members = tuple(join.member for join in joins)

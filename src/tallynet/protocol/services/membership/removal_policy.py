@@ -40,6 +40,8 @@ class FleetState(NamedTuple):
     evidence: HandoverEvidence
     is_final: bool = False  # whether the decision ends the round
     has_enough_votes: bool = False  # only a server then joins before the `Final`
+    # Those of a round that only awaits stragglers, and so must keep its quorum. Otherwise empty.
+    sufficient_voters: PeerSet = NO_PEERS
 
 
 class RemovalPlan(NamedTuple):
