@@ -394,6 +394,12 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [history-8, clients-7: a running phone kept the attempt and the proof of a replaced chain](bugs/history-8-attempt-of-a-replaced-chain.md)
 - [history-9: `already_voted` became `round_closed`](bugs/history-9-already-voted-becomes-round-closed.md)
 - [history-10: a step of the time of day caused or hid a stall](bugs/history-10-clock-step-falsifies-health.md)
+- [known-1: `keys submit` called a pending settings order applied](bugs/known-1-submit-calls-a-pending-order-applied.md)
+- [known-2: a phone never synced its copied directory](bugs/known-2-phone-syncs-no-copied-key.md)
+- [known-3: `learn export` printed a distilled row without any label](bugs/known-3-export-prints-distilled-without-labels.md)
+- [known-4: a restart lists a damaged blob again (open)](bugs/known-4-restart-lists-a-damaged-blob-again.md)
+- [known-5: a cell of a few whole copies counts as fully redundant (open)](bugs/known-5-small-cell-has-a-null-status.md)
+- [known-6: a recovery cannot reach a key rotation over 1,000 orders after the backup (open)](bugs/known-6-recovery-cannot-reach-a-late-rotation.md)
 - [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)
 - [leads-2: a tally was reported as lost while servers had a whole copy](bugs/leads-2-recovery-ignores-unrecorded-sum.md)
 - [leads-3: deleted blobs counted as redundant](bugs/leads-3-deleted-blobs-count-as-redundant.md)

@@ -22,4 +22,4 @@ None.
 
 ## Attempts and limits
 
-The pause that counts as a stall still derives from the decisions' times. A proposer's step forward during a round lengthens it for the next three rounds.
+The pause that counts as a stall still derives from the decisions' times. A proposer's step forward during a round lengthens it for the next three rounds. `tests/simulation/test_unix_time_steps.py` shows that, and is expected to fail: a step of an hour raises the pause from 60 s to two hours.

@@ -13,5 +13,5 @@
   - For a confirmation, the ledger of an old round is replayed 16 decisions at a time.
 - **The same mistake elsewhere:** The replay at a start examined every recorded sum for each decision, which is quadratic in the retention. It now removes only the rounds that expire.
 - **Cost:** Memory: 8 bytes for each change of the registry, 4 for each removal, a second copy of each always-on peer that has joined, and snapshots of at most a quarter of the log. A confirmation whose batch must wait is repeated once or twice.
-- **Not covered:** An old table is still built in time proportional to its members and all removals before it, like a current one. A read of an old round's record or tally still replays its ledger in one event: about 0.5 s for 600,000 votes, by the figure of a start.
+- **Not covered:** An old table is still built in time proportional to its members and all removals before it, like a current one. A read of an old round's record or tally still replays its ledger in one event: about 0.5 s for 600,000 votes, by the figure of a start. `test_record_of_an_old_round_reads_a_bounded_number_of_decisions_at_once` shows that, and is expected to fail.
 - **Tests:** `test_old_registry_needs_a_bounded_part_of_the_chain`; in `tests/gateway/test_bounded_work.py`, the two tests of loads in each event, that of an old round's confirmation, and that of the replay.

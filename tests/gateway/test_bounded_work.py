@@ -11,6 +11,7 @@ from tallynet.consensus import peer_set
 from tallynet.consensus.peer_set import CHUNK_BITS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.ledger_snapshots import HEIGHTS_PER_SNAPSHOT
+from tallynet.protocol.chain.round_records import build_final_record
 from tallynet.protocol.environment import recent_members
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table
@@ -296,3 +297,18 @@ def test_many_installs_are_registered_without_the_delay_of_a_trickle():
     start_time = fleet.simulation.scheduler.now
     assert enroll_phones(fleet, range(200_000, 200_000 + URGENT_PHONE_COUNT), 0.001) == 1
     assert fleet.simulation.scheduler.now < start_time + Timing().membership_delay_seconds / 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limits-5: one event replays it")
+def test_record_of_an_old_round_reads_a_bounded_number_of_decisions_at_once(work):
+    fleet = Fleet(server_count=3, phone_count=120)
+    for index in range(4 * HEIGHTS_PER_SNAPSHOT):
+        import_phones(fleet, range(200 + index, 201 + index))
+    for round_number in range(1, 6):
+        fleet.run_round(round_number)
+    history = fleet.get_peer(0)._history
+    history._get_final_ledger.cache_clear()
+
+    counts = measure_work(work, lambda: build_final_record(history, 1))
+
+    assert counts["decisions"] <= 2 * HEIGHTS_PER_SNAPSHOT

@@ -12,6 +12,7 @@ import sys
 
 import pytest
 
+from tallynet.phone.directory import PhoneDirectory
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table, WriteBatch
@@ -22,6 +23,7 @@ from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.files import create_staging_directory
 from tallynet.runtime.state_directory import open_storage
 from tests.cluster.support import run_command
+from tests.gateway.processes import create_network
 from tests.runtime.databases import write_batch
 from tests.runtime.support import run_async
 
@@ -354,3 +356,15 @@ async def test_start_syncs_each_file_of_a_copied_directory(
 
     with open_peer(copy_path):
         assert [path for path in paths if path.stat().st_ino not in synced_inodes] == []
+
+
+def test_phone_syncs_each_file_of_a_copied_directory(tmp_path, monkeypatch):
+    """known-2."""
+    with create_network(tmp_path / "network", 1, 1) as network:
+        copy_path = shutil.copytree(network.get_path(1), tmp_path / "copy")
+    paths, synced_inodes = [tmp_path, copy_path, *copy_path.rglob("*")], set()
+    monkeypatch.setattr(os, "fsync", lambda item: synced_inodes.add(os.fstat(item).st_ino))
+
+    PhoneDirectory(copy_path).load_phone(None)
+
+    assert [path for path in paths if path.stat().st_ino not in synced_inodes] == []

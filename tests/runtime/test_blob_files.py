@@ -118,3 +118,15 @@ async def test_blob_is_listed_again_once_its_read_error_has_passed(tmp_path, mon
             assert not storage.discard_missing_blobs()
         assert storage.discard_missing_blobs()
         assert storage.read_row(LATER) == ROWS[LATER]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-4: damage is only in memory")
+@run_async
+async def test_damaged_blob_stays_unlisted_after_a_restart(tmp_path):
+    await store_rows(tmp_path)
+    path = tmp_path / BLOB_DIRECTORY_NAME / "1/61"
+    path.write_bytes(path.read_bytes().replace(b"first", b"firsu"))
+    with open_database(tmp_path) as storage:
+        storage.read_row(FIRST)
+    with open_database(tmp_path) as storage:
+        assert storage.list_names(Table.BLOB, 1) == [b"b"]

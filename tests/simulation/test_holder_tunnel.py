@@ -1,5 +1,6 @@
 """Released votes count if the network reaches their holders only through another peer."""
 
+import pytest
 from msgspec.structs import replace
 
 from tallynet.protocol.environment.marks import Mark
@@ -145,3 +146,23 @@ def test_stopped_holder_does_not_keep_the_tunnel_from_asking_another():
 
     assert simulation.wait_for_round(2, TIMEOUT_SECONDS).counted.keys() >= set(voters)
     assert simulation.nodes[0].process is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="durability-32: repeats after 150 s")
+def test_lost_tunnel_request_delays_the_round_by_under_a_minute():
+    simulation, _, others = split_three_servers(is_listed=False)
+
+    def interrupt_tunnel(decision):
+        if getattr(decision.outcome, "recovered", ()):
+            simulation.network.lost_types = lost_types = {SealedMessage}
+            simulation.scheduler.call_later(10, lost_types.clear)
+
+    simulation.chain.on_decision.append(interrupt_tunnel)
+    simulation.wait_until(
+        lambda: list_recovered_voters(simulation), TIMEOUT_SECONDS, "the recovery"
+    )
+    start_time = simulation.scheduler.now
+    submit_votes(simulation, others)
+    simulation.wait_for_round(2, 600)
+
+    assert simulation.scheduler.now - start_time < 60

@@ -1,5 +1,6 @@
 """While no status names a missing round, the disks that the tolerated loss spares have all data."""
 
+import math
 from collections import defaultdict
 from random import Random
 
@@ -249,3 +250,15 @@ def test_large_group_of_keepers_counts_a_cohort_by_its_share_of_the_present(vers
         assert is_round_missing(simulation, voters)
     else:
         check_status(simulation, members, {1: voters})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-5: whole copies always count")
+def test_null_status_means_that_a_small_cell_survives_a_random_loss(monkeypatch):
+    """The loss takes 9 of 30 servers. It may take all holders in 1 of 1,000 draws."""
+    simulation = start_fleet(build_members(30, 0), monkeypatch, holders_per_cell=3)
+    admit_votes(simulation, [0])
+    wait_for_shares(simulation, REPAIR_SECONDS)
+
+    holder_count = len({peer for peer, *_ in read_fragments(simulation, 1)})
+    is_summed = 0 in simulation.chain.get_ledger(1).summed_voters
+    assert is_summed or math.comb(9, holder_count) / math.comb(30, holder_count) < 1 / 1_000

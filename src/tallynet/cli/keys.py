@@ -115,7 +115,13 @@ def submit_orders(peer_directory: Path, orders_path: Path, timeout: float) -> No
     client = Client.from_peer_directory(peer_directory)
     print_wait_notice(timeout)
     key_orders.submit_orders(client, orders, timeout)
-    click.echo(f"The network has applied {_describe_order(orders[-1])}.")
+    if orders[-1].action == "configure":
+        click.echo(
+            f"The network has recorded {_describe_order(orders[-1])}. "
+            "`tallynet settings show` gives its state."
+        )
+    else:
+        click.echo(f"The network has applied {_describe_order(orders[-1])}.")
     for order in orders[:-1]:
         try:
             key_orders.send_orders(client, [order])  # it has no effect any more

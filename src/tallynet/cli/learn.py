@@ -374,7 +374,8 @@ def export_network(
     network = keyboard.distill_network(_create_progress_reporter("distillation"))
     replace_file(output_path, export_onnx(keyboard.task, network.weights))
     if network.local_metrics.word_count:
-        _print_metrics({"local": network.local_metrics, "distilled": network.distilled_metrics})
+        rows = {"local": network.local_metrics, "distilled": network.distilled_metrics}
+        _print_metrics({name: metrics for name, metrics in rows.items() if metrics is not None})
     click.echo(f"{output_path} has the {'distilled' if network.is_distilled else 'local'} network.")
 
 

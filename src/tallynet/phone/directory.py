@@ -14,6 +14,7 @@ from tallynet.phone.peer_database import import_peer_database
 from tallynet.phone.platform import ServerError
 from tallynet.phone.registration import REPEAT_INTERVAL_SECONDS, KeyRegistration
 from tallynet.phone.state import PhoneState, read_state, write_state
+from tallynet.runtime.copied_files import sync_peer_directory
 from tallynet.runtime.database import DATABASE_NAME
 from tallynet.runtime.directory import (
     CONFIG_NAME,
@@ -99,6 +100,7 @@ class PhoneDirectory:
     def load_phone(
         self, first_lists: tuple[ServerList, ServerList] | None
     ) -> tuple[Credentials, PhoneState]:
+        sync_peer_directory(self.path / STATE_NAME, ())  # it may be a copy, with the only key
         if first_lists is not None:
             state = self._create_state(*first_lists)
             write_state(self.state_path, state)

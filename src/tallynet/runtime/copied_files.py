@@ -20,7 +20,7 @@ def sync_peer_directory(state_path: Path, skipped_paths: Collection[Path]) -> No
         except OSError as error:  # one unreadable blob must not keep the peer from starting
             log_warning("blob_damaged", path=str(error.filename))
     peer_path = state_path.parent
-    files = filter(Path.is_file, (*state_path.iterdir(), *peer_path.iterdir()))
+    files = filter(Path.is_file, (*state_path.glob("*"), *peer_path.iterdir()))
     for path in (*files, state_path, peer_path, peer_path.resolve().parent):
         try:
             if path not in skipped_paths:

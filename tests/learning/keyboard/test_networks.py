@@ -140,3 +140,13 @@ def test_logits_beyond_the_vocabulary_are_ignored_and_too_few_are_refused(tmp_pa
     assert suggest_words(create_keyboard(8), "ab", 3) == suggest_words(create_keyboard(5), "ab", 3)
     with pytest.raises(ValueError, match="has 4 tokens; the task's vocabulary has 5"):
         suggest_words(create_keyboard(4), "ab")
+
+
+def test_export_without_labels_prints_no_distilled_metrics(directory, monkeypatch):
+    """known-3."""
+    pytest.importorskip("onnxscript")
+    monkeypatch.chdir(directory)
+    arguments = "learn export --task task --text mine.txt --output local.onnx"
+    result = CliRunner().invoke(main, arguments.split())
+    assert result.exit_code == 0 and "distilled" not in result.output
+    assert any(line.startswith("local ") for line in result.output.splitlines())

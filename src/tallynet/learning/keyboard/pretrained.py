@@ -38,7 +38,7 @@ class DistilledNetwork(NamedTuple):
     weights: State  # of the better one
     is_distilled: bool
     local_metrics: Metrics
-    distilled_metrics: Metrics
+    distilled_metrics: Metrics | None  # None if there was nothing to distill
 
 
 class PretrainedKeyboard(FineTuningKeyboard):
@@ -64,7 +64,8 @@ class PretrainedKeyboard(FineTuningKeyboard):
             for weights in (local, distilled)
         )
         weights = local if metrics.perplexity > local_metrics.perplexity else distilled
-        return DistilledNetwork(weights, weights is not local, local_metrics, metrics)
+        distilled_metrics = None if distilled is local else metrics
+        return DistilledNetwork(weights, weights is not local, local_metrics, distilled_metrics)
 
     def _create_initial_weights(self, task: KeyboardTask) -> State:
         if not task.weights:
