@@ -102,6 +102,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [A million phones on nine machines](decisions/nine-machines.md)
 - [The Noise handshake without `noiseprotocol`](decisions/noise-handshake.md)
 - [One simulator](decisions/one-simulator.md)
+- [Leads that nobody has reproduced](decisions/open-leads.md)
 - [Commands, restarts and catch-up](decisions/operation-timings.md)
 - [Operations: the live page, NAT and sleeping phones](decisions/operations.md)
 - [Settings change through key orders, and apply at a `Final`](decisions/orders.md)

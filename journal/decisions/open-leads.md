@@ -1,0 +1,84 @@
+# Leads that nobody has reproduced
+
+The testers, reviewers and developers of the round after 0.3.0, all models, left more suspicions than they could run. Listing them as
+known issues would claim bugs that may not exist, and dropping them would lose them. So each item was sorted:
+
+| kind | where it is |
+| --- | --- |
+| A test shows it. | The README's [known issues](../../README.md#known-issues), with a test that is expected to fail |
+| No fix can remove it, or it ends with an upgrade. | The manual, such as [While 0.3.0 remains](../../docs/failure-modes.md#while-030-remains) |
+| It comes from reading, or was seen once. | This page |
+
+Of ten items that got a test while sorting, nine were real; three of those are fixed. The tenth, a repeated download of an unusable task, no longer showed. So the rest deserve a run.
+Each comes from reading the code unless it says otherwise, and some were read before later fixes. Delete a line once it has a test or is ruled out.
+
+## Possible losses
+
+| lead | what is known |
+| --- | --- |
+| A vote is admitted right after a holder has returned, and the status is null while that holder lacks it. | Seen once on 4 servers: after the tolerated loss, one acknowledged vote was not recovered. A lacking holder reports itself only after `ping_timeout_seconds`, and the leader marks a vote as partial only for holders that it suspects. About 12 directed trials did not repeat it. |
+| Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
+| A server is rolled back during a stepwise `RoundExpiry`. | The old release may truncate closed sets that are not archived yet. |
+| The command line of 0.3.0 rewrites a ledger of this release. | It may drop the fields that it does not know. A recovery would then withdraw applied settings, and repeat removals without their options. |
+| `learn visit` takes one server's `labels_lost` as final. | That answer needs the reply of every server, but an outbound-only peer can bring the labels back later. The learner never reads that round again. |
+| A voided sum lacked only some blobs. | See the [open problems](sums-after-restores.md#open-problems) of that decision. |
+
+## Possible wrong answers and leaks
+
+| lead | what is known |
+| --- | --- |
+| After a recovery, the first round runs under the backup's settings. | A raised `--minimum-label-votes` is pending again, so that round can publish a label of one vote. The manual says so, but the dry run does not. |
+| An order that lowers the minimum publishes its server list first. | If the round refuses the order, the list keeps the lower value. |
+| A phone of 0.3.0 has a delayed vote in transit to an unlisted gateway, and an abort replaces its holders. | A refused vector could then be counted. |
+| A recovery adopts a proposal, its command is killed, and that server restarts. | Only `ballot_heights`, in memory, shows the recovery, so no server list may follow. Phones that differ then stop with an error. |
+| `SumEraser` deletes only listed files. | A superseded sum whose file was found damaged may stay on the disk. |
+| A Java state of 0.3.0 has no label archive, and a restore has lost a recovery's list that precedes its own. | The phone has no hash to compare. |
+| A wiped voter repeats a vote that only an aborted attempt has acknowledged. | `ListedVote.check_final_vote` may answer `round_closed`. |
+| A Java state of 0.3.0 was last written by `skipRound`. | It keeps the root trie, and may spell with it once. |
+| A round that a recovery replaces keeps its old `quorum_time`. | The row has only the round's number. |
+| `cluster status` counts a vote in a round without votes. | Seen once, while removed peers were running. |
+| A signed read ignores the ticket's `network_id`. | Reads accepted 47 of 600 damaged tickets, each signed by its rightful phone. No foreign key got labels. |
+| A power loss follows `membership install`. | Its staging directory can return, with a copy of `peer.key`. |
+| `encode_stored_tally` overflows, probably in `sort_indices`. | Seen for 1,000,000 rows of 2^24 classes, and not for parts of 2^18 entries, the most that the product encodes. Nothing decodes a blob before the votes are erased. |
+
+## Possible stalls
+
+| lead | what is known |
+| --- | --- |
+| `last_erased_round` does not rise on every peer after a mass pause. | Seen once on a loaded machine, for 180 s. 21 further runs and 120 simulated ones did not repeat it. The simulator does not cover `erased_height` of the real storage. |
+| Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
+| A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
+| A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
+| A gateway is cut off together with another server. | It refuses presence only once the heartbeats show the lost quorum, so its phones may miss the round. |
+| The proposer changes while a gateway is paused. | The new one does not await that gateway's phones unless it has heard it lately. |
+| After `--target-timeout`, a new proposer begins the straggler wait anew. | `handle_progress` records no announcement below the target. |
+| A phone that cannot use the open task still confirms. | It then never expires, and stays in the quorum. |
+| `learn visit` fetches old labels and tasks before it confirms. | A lost task file or a long backlog delays its confirmation. |
+| `TrainingLoop` on a running phone downloads an announced task between two votes. | A slow download delays the next vote, and an error restarts it at offset 0. |
+| A server of the old release joins in the `Final` that applies an upgrade. | No poll has asked it. |
+| At cluster version 7, a layout has too little parity. | `Holder._has_partial_vote` may ask for a renewal at every height. |
+| `Repair._find_undecodable_rounds` includes the first round of a new task. | That round needs no earlier labels. |
+| `peer backup` repeats its snapshot while a decision falls into each listing of the blobs. | It has no limit. 200 files did not suffice to show it. |
+| `audit` and `gateway publish` of 0.3.0 meet a chain of version 8. | They probably fail on `task_minimum_label_votes`. |
+
+## Possible costs
+
+- The blobs of one expired round are deleted in one commit.
+- A read of a whole tally without `partial` costs the server two copies of it.
+- `gateway import` needs one decision for each run of indices, so interleaved tickets of two cohorts take one for each phone.
+- Task files are deleted by their modification time. After a backward clock step, one may be downloaded again.
+- A 503 for old labels delays a running phone's other requests to that URL.
+- A vote whose upload has begun keeps its report of readiness, even if it is then refused.
+
+## Not run
+
+| area | cases |
+| --- | --- |
+| Disks | Resumed machine snapshots; several rollbacks at once; writes reordered below the file system; a power loss under real keyboards or right after `evidence` |
+| Durability after this round's fixes | Several cells, over 32 servers, phones, task files, absences of 10 minutes and power loss in the random losses; two real processes with one key in a cell of three |
+| Recoveries | With servers of 0.3.0, `learn visit`, the Java keyboard, task switches or `--lost`; the dashboard afterwards |
+| Upgrades | New phones whose gateways all run 0.3.0; over 32 keepers in a mixed network; new Java and visiting phones under the upgrade's load |
+| Closing a round | Real aborts, the standby count and expiry in steps, by anybody but their developers |
+| Size | 1,000,000 phones after this round's fixes; large or unusual rosters; the connection limit of `--metrics-listen` |
+| Clients | Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
+| Alerts | `TallynetGatewayNotSigning` has no case in `alert_cases.yml`. |
