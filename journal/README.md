@@ -703,6 +703,9 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [storage-1: a round whose partial sum was lost stayed missing for ever](bugs/storage-1-lost-round-stays-missing.md)
 - [trust-1: one message from a modified phone forges a round](bugs/trust-1-one-phone-forges-a-round.md)
 - [trust-2: a voter can make two vectors with one id](bugs/trust-2-short-vote-ids.md)
+- [upgrade-31: a proposer of 0.3.0 never aborted for a blocked cell with an upgraded leader](bugs/upgrade-31-old-proposer-ignores-a-blocked-cell.md)
+- [upgrade-32: the first height of version 8 needed all three holders of a cell](bugs/upgrade-32-first-round-needs-all-three-holders.md)
+- [upgrade-33: a recovery withdrew settings that had applied before the upgrade](bugs/upgrade-33-old-ledger-lacks-verdicts.md)
 - [vote-1: an abort drops acknowledged votes that can be rebuilt](bugs/vote-1-partial-link-drops-carried-vote.md)
 - [vote-2: after an abort, a refused vector is counted in place of the acknowledged one](bugs/vote-2-abort-carries-refused-vector.md)
 - [vote-3: a second vector blocks the carry-over of the first](bugs/vote-3-second-vector-blocks-carry-over.md)

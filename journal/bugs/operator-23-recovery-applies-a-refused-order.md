@@ -22,4 +22,4 @@ An order that the backup has as pending is still judged again, with the round th
 
 ## Cost
 
-An applied order whose verdict the ledger has not seen must be given again. That includes all that only a ledger of 0.3.0 has seen.
+An applied order whose verdict the ledger has not seen must be given again. For a ledger of 0.3.0, see [upgrade-33](upgrade-33-old-ledger-lacks-verdicts.md).

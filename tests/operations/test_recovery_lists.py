@@ -1,6 +1,7 @@
 """`cluster recover` and the server lists, with old operator directories and killed commands."""
 
 import contextlib
+import json
 import shutil
 import subprocess
 import sys
@@ -314,6 +315,26 @@ def test_recovery_repeats_only_a_settings_order_that_was_seen_applied(start_netw
 
     assert ("if you need them: retained_round_count = 1." in output) != is_applied
     assert len(network.client.get_settings().orders) == is_applied
+
+
+def test_ledger_of_release_0_3_0_learns_the_verdicts_that_it_has_skipped(start_network):
+    """upgrade-33."""
+    network = start_network(1)
+    network.back_up_servers("backup")
+    run_command("settings", "set", network.directory, network.peer_path, "--retained-rounds=1")
+    network.run_round(1, 1)
+    run_command("keys", "list", network.directory)
+    ledger = json.loads((path := network.directory / "ledger.json").read_text())
+    names = list(ledger)
+    release_names = names[: names.index("phone_cohorts") + 1]
+    path.write_text(json.dumps({name: ledger[name] for name in release_names}))
+    run_command("keys", "list", network.directory)
+    network.restore_servers("backup")
+
+    output = network.run_recovery(0)
+
+    assert "withdraws" not in output
+    assert len(network.client.get_settings().orders) == 1
 
 
 def test_network_without_phones_outlives_its_listed_servers(start_network, tmp_path):

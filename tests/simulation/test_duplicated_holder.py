@@ -11,6 +11,7 @@ from tests.simulation.support import (
     admit_votes,
     list_abort_reasons,
     list_running_peers,
+    record_order,
     run_round,
     start_network,
     start_peers,
@@ -74,6 +75,24 @@ def test_cell_of_three_continues_without_one_holder_after_a_reboot(server_count,
     start_peers(simulation, holders[1:2])
     run_round(simulation, range(PEER_COUNT))
     simulation.stop_peers(simulation.chain.epoch.layout.get_cell(holders[1]).holders[-1:])
+
+    run_round(simulation, list_running_peers(simulation))
+
+    assert not list_abort_reasons(simulation)
+
+
+@FLEETS
+def test_first_height_of_version_8_continues_without_one_holder(server_count, holders_per_cell):
+    """upgrade-32."""
+    members = [build_member(i, accepts_inbound=i < server_count) for i in range(PEER_COUNT)]
+    simulation = start_network(
+        members, FIXED_RATES, holders_per_cell=holders_per_cell, cluster_version=7
+    )
+    record_order(simulation, cluster_version=8)
+    run_round(simulation, range(PEER_COUNT))
+    epoch = simulation.chain.epoch
+    assert epoch.settings.cluster_version == 8
+    simulation.stop_peers(epoch.layout.cells[0].holders[-1:])
 
     run_round(simulation, list_running_peers(simulation))
 

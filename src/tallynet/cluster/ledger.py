@@ -43,6 +43,8 @@ class Ledger(Struct):
     confirmed_loss_indices: set[int] = set()
     single_server_indices: set[int] = set()
     effective_sequences: set[int] = set()  # of the settings orders that any merged `Final` applied
+    # Up to which the last three fields are complete. Release 0.3.0 drops all four when it writes.
+    verdict_height: int = 0
 
     @property
     def decided_removal_indices(self) -> set[int]:
@@ -56,6 +58,7 @@ class Ledger(Struct):
         self.reverted_removal_indices = self.decided_removal_indices
         self.applied_orders, self.accepted_removals, self.applied_removal_indices = [], [], set()
         self.merged_height, self.merged_hash = 0, b""
+        self.verdict_height = 0
 
     def merge_decision(self, decision: Decision, phones: PhoneLedger) -> None:
         """Add the changes of a decision, whose signatures the caller has verified."""
@@ -76,6 +79,7 @@ class Ledger(Struct):
         self.applied_orders += decision.key_orders
         self.pending_orders = [o for o in self.pending_orders if o not in decision.key_orders]
         self.merged_height, self.merged_hash = decision.height, decision.compute_hash()
+        self.verdict_height = decision.height
 
     def _merge_joins(self, decision: Decision, phones: PhoneLedger) -> None:
         enrolled = [

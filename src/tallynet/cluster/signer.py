@@ -169,7 +169,8 @@ def _merge_decisions(
         if ledger.merged_height:  # a recovery can have abandoned the chain that the ledger has
             last_merged = next(iterate_decisions(client, ledger.merged_height - 1), None)
             is_abandoned = last_merged is None or last_merged.compute_hash() != ledger.merged_hash
-            if is_abandoned or _may_lack_phones(ledger, phones):
+            lacks_verdicts = ledger.verdict_height != ledger.merged_height
+            if is_abandoned or lacks_verdicts or _may_lack_phones(ledger, phones):
                 ledger.reset_chain(first_keyring)
         for decision in iterate_decisions(client, ledger.merged_height):
             claims = list_claims(ledger.build_applied_keyring(first_keyring), [decision])

@@ -65,6 +65,7 @@ class Epoch:
     _load_ledger: Callable[[], Ledger] = field(compare=False, repr=False)
     settings: Settings
     reference_round: int  # the round whose labels its votes and labels are coded against, or 0
+    has_pending_upgrade: bool = field(compare=False)  # only ever set at the current height
 
     @cached_property
     def ledger(self) -> Ledger:
@@ -86,8 +87,11 @@ class Epoch:
 
     @property
     def names_servers(self) -> bool:
-        """Whether it does so for all servers, since the next layout may have a cell of three."""
-        return self.settings.cluster_version >= VERSION_8 and (
+        """Whether it does so for all servers, since the next layout may have a cell of three.
+
+        That includes the `Final` that starts cluster version 8.
+        """
+        return (self.settings.cluster_version >= VERSION_8 or self.has_pending_upgrade) and (
             len(self.registry.servers) <= MAX_NAMED_ACCEPTOR_COUNT
             or self.settings.holders_per_cell <= MINIMUM_CELL_SIZE + 1
             or self.layout.placement.cell_holder_count <= MINIMUM_CELL_SIZE
@@ -353,6 +357,7 @@ class History:
             partial(self._compute_ledger, position.round_number, height),
             settings,
             0 if reset_height else self.get_reference_round(position.round_number),
+            height == self.height and self.keyring.settings.has_pending_upgrade,
         )
 
     def _compute_ledger(self, round_number: int, height: int) -> Ledger:

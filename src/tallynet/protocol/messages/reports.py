@@ -19,8 +19,9 @@ class CellReport(AttemptMessage, tag=23):
 
     level: Natural = 0  # of the receiver, in each message of the tree
     cells: PeerSet = NO_PEERS  # a set of cell indices, as are `waiting_cells` and `blocked_cells`
-    # Each report shows that the round has a vote. This also says that the leaders have recovered
-    # their logs, so that `admitted` is complete.
+    # Each report shows that the round has a vote. From cluster version 8, this also says that the
+    # leaders have recovered their logs, so that `admitted` is complete. Before, it is always set:
+    # a proposer of release 0.3.0 stays idle without it.
     is_voting: bool = False
     admitted: PeerSet = NO_PEERS
     unreachable: PeerSet = NO_PEERS

@@ -61,6 +61,7 @@ from tallynet.protocol.services.dispersal.burst import Burst
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.protocol.services.voter_leases import VoterLeases
+from tallynet.protocol.versions import VERSION_8
 
 # The batch interval is that of a cell of this size. A smaller one may send as many frames a second.
 FULL_HOLDER_COUNT = 96
@@ -532,11 +533,13 @@ class CellLeader:
         submitted = NO_PEERS
         if is_blocked:
             submitted = self._tracker.announced_voters | PeerSet.from_indices(self._claims)
+        is_recovering = not (is_closed or self._log.is_recovered)
+        reports_recovery = is_recovering and self._epoch.settings.cluster_version >= VERSION_8
         return CellReport(
             height,
             level=1,
             cells=cells,
-            is_voting=self._is_voting and (is_closed or self._log.is_recovered),
+            is_voting=self._is_voting and not reports_recovery,
             admitted=admitted,
             unreachable=unreachable,
             returned=self._presence.find_returned_voters(self._timing.max_retry_delay_seconds),
