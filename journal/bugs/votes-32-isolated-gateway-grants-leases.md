@@ -15,7 +15,8 @@ The report of a gateway whose process has not ended lasts 30 s. That alone faile
 ## Cost
 
 If a gateway falls silent and one of its phones vanishes too, the round waits up to 30 s after its last report.
-A gateway that is cut off together with another server still relies on the heartbeats, which can take longer than that; this was not run.
+A gateway that is cut off together with another server still relies on the heartbeats, which can take longer than that. In 6 of 9 simulated cases, the round closed without the phone.
+That is open, and `tests/simulation/test_silent_gateways.py` is expected to fail.
 
 ## Test
 

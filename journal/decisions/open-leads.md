@@ -9,7 +9,7 @@ known issues would claim bugs that may not exist, and dropping them would lose t
 | No fix can remove it, or it ends with an upgrade. | The manual, such as [While 0.3.0 remains](../../docs/failure-modes.md#while-030-remains) |
 | It comes from reading, or was seen once. | This page |
 
-Of ten items that got a test while sorting, nine were real; three of those are fixed. The tenth, a repeated download of an unusable task, no longer showed. So the rest deserve a run.
+Of 12 items that got a test while sorting, 10 were real; three of those are fixed. A repeated download of an unusable task did not show, nor did the paused gateway below. So the rest deserve a run.
 Each comes from reading the code unless it says otherwise, and some were read before later fixes. Delete a line once it has a test or is ruled out.
 
 ## Possible losses
@@ -49,8 +49,7 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
-| A gateway is cut off together with another server. | It refuses presence only once the heartbeats show the lost quorum, so its phones may miss the round. |
-| The proposer changes while a gateway is paused. | The new one does not await that gateway's phones unless it has heard it lately. |
+| The proposer changes while a gateway is paused. | The new one does not await that gateway's phones unless it has heard it lately. Four simulated cases did not show it. |
 | After `--target-timeout`, a new proposer begins the straggler wait anew. | `handle_progress` records no announcement below the target. |
 | A phone that cannot use the open task still confirms. | It then never expires, and stays in the quorum. |
 | `learn visit` fetches old labels and tasks before it confirms. | A lost task file or a long backlog delays its confirmation. |
