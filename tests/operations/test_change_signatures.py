@@ -119,7 +119,8 @@ def test_proposal_with_an_unsigned_change_is_refused_and_not_applied(simulation,
     epoch = simulation.chain.epoch
     decision = build_decision(simulation, [*sign_unused_removals(signed_count), UNSIGNED_REMOVAL])
     accept = Accept(Ballot(1_000, SENDER, 0), 0, (encode_proposal(Proposal(decision)),))
-    simulation.hooks.on_violation.clear()
+    reasons = []
+    simulation.hooks.on_violation[:] = [reasons.append]
 
     for peer in PEERS[1:]:
         node = epoch.layout.get_node(peer)
@@ -129,6 +130,7 @@ def test_proposal_with_an_unsigned_change_is_refused_and_not_applied(simulation,
         deliver_message(simulation, peer, Decided(epoch.height + 1, decision.compute_hash()))
 
     assert simulation.count_marks()[Mark.PROPOSAL_REFUSED] == len(PEERS[1:])
+    assert reasons and all("is not signed" in reason for reason in reasons), reasons
     assert_registry_is_unchanged(simulation)
 
 

@@ -76,10 +76,12 @@ def check_registry(registry, members, expired):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_each_height_has_the_members_of_the_reference(seed, monkeypatch):
-    monkeypatch.setattr(table_history, "CHANGES_PER_SEGMENT", 1 + seed)
-    monkeypatch.setattr(registries_module, "MIN_INDICES_PER_SNAPSHOT", 1)
-    monkeypatch.setattr(PeerSet, "byte_count", 5 * seed)
+@pytest.mark.parametrize("has_default_sizes", [False, True])
+def test_each_height_has_the_members_of_the_reference(seed, has_default_sizes, monkeypatch):
+    if not has_default_sizes:
+        monkeypatch.setattr(table_history, "CHANGES_PER_SEGMENT", 1 + seed)
+        monkeypatch.setattr(registries_module, "MIN_INDICES_PER_SNAPSHOT", 1)
+        monkeypatch.setattr(PeerSet, "byte_count", 5 * seed)
     reference, disk, decisions, expected = Reference(seed), Disk(EmptyStorage()), {}, {}
     registries = Registries(GENESIS, disk, decisions.__getitem__)
     for height in range(1, 16):

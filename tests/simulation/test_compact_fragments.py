@@ -17,14 +17,18 @@ from tests.simulation.support import (
     submit_votes,
 )
 
-PEER_COUNT, SERVER_COUNT, PROBE_COUNT, CLASS_COUNT = 50, 20, 2_000, 500
+PEER_COUNT, PROBE_COUNT, CLASS_COUNT = 50, 2_000, 500
 CONTEXTS = np.random.default_rng(0).integers(60, size=PROBE_COUNT)
 
 
-def start_second_round():
-    members = [build_member(i, accepts_inbound=i < SERVER_COUNT) for i in range(PEER_COUNT)]
+def start_second_round(server_count, cluster_version):
+    members = [build_member(i, accepts_inbound=i < server_count) for i in range(PEER_COUNT)]
     simulation = start_network(
-        members, FIXED_RATES, probe_count=PROBE_COUNT, class_count=CLASS_COUNT
+        members,
+        FIXED_RATES,
+        probe_count=PROBE_COUNT,
+        class_count=CLASS_COUNT,
+        cluster_version=cluster_version,
     )
     for peer, client in simulation.clients.items():
         words = np.random.default_rng(peer).integers(CLASS_COUNT, size=60, dtype=np.int32)
@@ -35,11 +39,17 @@ def start_second_round():
     return simulation
 
 
-@pytest.mark.parametrize("lost_slice_count", [1, 4])
-def test_vote_is_rebuilt_without_its_voter_and_delegate(lost_slice_count):
-    simulation = start_second_round()
+@pytest.mark.parametrize(
+    ("server_count", "cluster_version", "slice_count"), [(20, 8, 4), (16, 8, 3), (16, 7, 4)]
+)
+@pytest.mark.parametrize("loses_all_slices", [False, True])
+def test_vote_is_rebuilt_without_its_voter_and_delegate(
+    server_count, cluster_version, slice_count, loses_all_slices
+):
+    simulation = start_second_round(server_count, cluster_version)
+    lost_slice_count = slice_count if loses_all_slices else 1
     (cell,) = simulation.chain.epoch.layout.cells
-    assert cell.slice_count == 4
+    assert cell.slice_count == slice_count
     voter, last_voter = cell.other_voters[-2:]
     senders, shards = set(), []
 

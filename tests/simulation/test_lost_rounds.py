@@ -32,10 +32,10 @@ def destroy_first_labels(simulation, peers):
         simulation.nodes[peer].storage.destroy_rows([Key(Table.LABELS, 1)])
 
 
-def wait_for_lost_labels(simulation):
+def wait_for_lost_labels(simulation, start_folds):
     """Without a sum or votes, from which they would be elected again."""
     destroy_votes(simulation, 1)
-    poll_tally(simulation, 0, 30)  # no fold runs, so only a read finds that the votes are lost
+    start_folds()
     simulation.wait_until(
         lambda: 15 in list_lost_rounds(simulation)[0], TIMEOUT_SECONDS, "the proof of the loss"
     )
@@ -83,13 +83,12 @@ def test_labels_are_not_lost_while_a_server_is_silent():
     assert list_lost_rounds(simulation)[0] == []
 
 
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_lost_labels_return_with_a_phone():
+def test_lost_labels_return_with_a_phone(unrecorded_sums):
     simulation = start_with_rounds(start_servers_and_phones(1, 4))
     simulation.stop_peers([4])
     destroy_first_labels(simulation, range(4))
     start_peers(simulation, range(4))
-    wait_for_lost_labels(simulation)
+    wait_for_lost_labels(simulation, unrecorded_sums)
     assert list_lost_rounds(simulation) == (list(range(1, 16)), list(range(1, 17)))
 
     start_peers(simulation, [4])
@@ -125,12 +124,11 @@ def test_lost_tally_is_repaired_once_a_backup_brings_it_back():
     assert list_lost_rounds(simulation) == ([], [])
 
 
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_phone_learns_that_labels_are_lost():
+def test_phone_learns_that_labels_are_lost(unrecorded_sums):
     simulation = start_with_rounds(start_servers_and_phones(1, 4))
     destroy_first_labels(simulation, range(5))
     start_peers(simulation, range(5))
-    wait_for_lost_labels(simulation)
+    wait_for_lost_labels(simulation, unrecorded_sums)
     requests = simulation.nodes[1].process.peer.requests
     for _ in range(40):
         requests.read_labels(1, requests._clock.now)
@@ -160,12 +158,11 @@ def test_phone_reports_no_loss_of_labels_while_a_server_is_silent():
     assert simulation.nodes[5].storage.read_row(Key(Table.LABELS, 1)) is not None
 
 
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_phone_learns_that_labels_are_lost_with_their_base():
+def test_phone_learns_that_labels_are_lost_with_their_base(unrecorded_sums):
     simulation = start_with_rounds(start_servers_and_phones(1, 4))
     destroy_first_labels(simulation, range(5))
     start_peers(simulation, range(5))
-    wait_for_lost_labels(simulation)
+    wait_for_lost_labels(simulation, unrecorded_sums)
     assert 7 in poll_labels(simulation, 1, 7, 10)
 
 

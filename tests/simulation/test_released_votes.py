@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.chain.released_votes import ReleasedVotes
+from tallynet.protocol.chain.released_votes import MAX_RECOVERY_COUNT, ReleasedVotes
 from tallynet.protocol.interface import VoteState
 from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.messages.cell_log import CellClosed, CellRequest
@@ -126,6 +126,7 @@ def test_votes_of_a_holder_that_no_executor_reaches_are_abandoned_together():
 
     assert simulation.wait_for_round(1, 600).counted.keys() >= set(others)
     assert len(voters) > 3 and voters <= set(list_recovered_voters(simulation))
+    assert len(list_abort_reasons(simulation)) <= 1 + MAX_RECOVERY_COUNT
     outcomes = [decision.outcome for decision in simulation.chain.decisions]
     releases = (release for item in outcomes for release in getattr(item, "released", ()))
     assert [set(release.abandoned) for release in releases if release.abandoned] == [voters]

@@ -7,10 +7,11 @@ protocol's ledger code. These are the invariants; deletion_checker.py checks the
 2. Within an attempt the ledger only grows, and a `Checkpoint` or `Final` lists every admitted vote.
 3. An admitted voter of an ended height is listed, or is in a cell or a sum that an `Abort` names.
 4. Nothing listed is deleted before a decision names its stored replacement.
+5. A decision voids only a sum that the servers' disks cannot rebuild.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -20,6 +21,8 @@ from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.decision import Abort, Checkpoint, Decision, Final
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.ledger import Ledger
+from tallynet.simulation.node import Node
+from tallynet.simulation.stored_blobs import read_sum_indices
 from tallynet.simulation.violation import ViolationError
 
 
@@ -52,11 +55,12 @@ def merge_votes(batches: Iterable[ListedBatch]) -> Admissions:
 
 
 class LedgerChecker:
-    def __init__(self, chain: Chain, synced: Ledger) -> None:
+    def __init__(self, chain: Chain, synced: Ledger, nodes: Mapping[int, Node]) -> None:
         self.rounds: defaultdict[int, ListedRound] = defaultdict(ListedRound)
         self.on_sum: list[Callable[[Sum, Admissions], None]] = []
         self._chain = chain
         self._synced = synced
+        self._nodes = nodes
         chain.on_decision.append(self._check_decision)
 
     def _check_decision(self, decision: Decision) -> None:
@@ -72,7 +76,7 @@ class LedgerChecker:
         if isinstance(outcome, Abort | Checkpoint):
             self._apply_batches(listed, decision, outcome)
         for round_number in decision.voided_sums:
-            self._void_sum(round_number)
+            self._void_sum(round_number, decision.height)
         listed.attempt_votes[listed.attempt].update(listed.votes.items())
 
     def _record_sum(self, stored: Sum) -> None:
@@ -91,10 +95,14 @@ class LedgerChecker:
         for listener in self.on_sum:
             listener(stored, merge_votes(listed.summed))
 
-    def _void_sum(self, round_number: int) -> None:
+    def _void_sum(self, round_number: int, height: int) -> None:
         listed = self.rounds[round_number]
         if listed.stored is None:
             raise ViolationError("ledger_sum", f"round {round_number} has no sum to void")
+        servers = self._chain.get_epoch(height).registry.servers
+        if read_sum_indices((self._nodes[peer] for peer in servers), listed.stored) is not None:
+            detail = f"height {height} voids {listed.stored}, which {servers} can rebuild"
+            raise ViolationError("ledger_voiding", detail)
         listed.stored = listed.earlier_sums.pop()
         count = 0 if listed.stored is None else listed.stored.batch_count
         listed.unsummed[:0] = listed.summed[count:]

@@ -10,9 +10,11 @@ from tallynet.protocol.records.settings_history import (
 )
 from tallynet.simulation.node import Process
 from tallynet.simulation.simulation import Simulation
+from tallynet.simulation.task_file_checker import TaskFileChecker
 
 _SEQUENCE_STEP = 1_000  # `ListPublisher` takes the sequences in between
 _MEAN_INTERVAL_SECONDS = 6.0
+_CHECK_INTERVAL_SECONDS = 1.0
 _RESTORE_INTERVAL_SECONDS = 30.0
 _UPGRADED_FRACTION = 0.9  # of the processes
 _VALUES: dict[str, list[float]] = {
@@ -52,6 +54,8 @@ class SettingsOperator:
         self._random = Random(f"orders {simulation.scenario.seed}")
         self._sequence = 0
         self._contents: dict[bytes, bytes] = {}  # of the uploaded files, by digest
+        self._task_files = TaskFileChecker(simulation)
+        self._next_restore_time = 0.0
         self._next_version = simulation.scenario.genesis.settings.cluster_version + 1
         self._values = _VALUES | {"cluster_version": [self._next_version]}
 
@@ -70,21 +74,18 @@ class SettingsOperator:
             process.peer.versions.newest_version = self._next_version - is_outdated
 
     def _restore_task_file(self) -> None:
-        """Run `task restore` if no running server has the announced file, as the status asks."""
+        """Run `task restore` if lost disks had all copies of the announced file."""
         simulation = self._simulation
-        simulation.scheduler.call_later(_RESTORE_INTERVAL_SECONDS, self._restore_task_file)
-        file, servers = (
-            simulation.chain.keyring.settings.announced_task,
-            simulation.chain.epoch.registry.servers,
-        )
-        processes = [
-            p for p in simulation.list_processes() if p.index in servers and p.peer.is_ready
-        ]
-        if file is None or any(
-            p.peer.task_files.store.get_size(file.file_digest) for p in processes
-        ):
+        simulation.scheduler.call_later(_CHECK_INTERVAL_SECONDS, self._restore_task_file)
+        file = self._task_files.find_lost_file()
+        if file is None or simulation.scheduler.now < self._next_restore_time:
             return
-        for process in processes[:1]:
+        processes = (
+            p for p in simulation.list_processes() if simulation.chain.epoch.is_server(p.index)
+        )
+        if (process := next((p for p in processes if p.peer.is_ready), None)) is not None:
+            self._next_restore_time = simulation.scheduler.now + _RESTORE_INTERVAL_SECONDS
+            simulation.hooks.add_note(f"peer {process.index} gets the lost file {file}")
             content = self._contents[file.file_digest]
             upload_task(process, content, file.task.probe_count, file.task.class_count)
 
@@ -105,7 +106,7 @@ class SettingsOperator:
             sizes = random.choice([1, 3, 12, 300]), random.choice([2, 5, 32_000])
             changes = upload_task(process, content, *sizes)
             if not self._contents:
-                simulation.scheduler.call_later(_RESTORE_INTERVAL_SECONDS, self._restore_task_file)
+                simulation.scheduler.call_later(_CHECK_INTERVAL_SECONDS, self._restore_task_file)
             self._contents[hashlib.sha256(content).digest()] = content
         order = simulation.sign_change(build_settings_order(changes, self._sequence))
         simulation.hooks.add_note(f"peer {process.index} gets order {order.sequence}: {changes}")

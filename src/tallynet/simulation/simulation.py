@@ -59,7 +59,7 @@ class Simulation:
         self.ledger = Ledger(self.hooks, self.chain)
         self.invariants = InvariantChecker(self.hooks, self.chain, self.ledger)
         self.confirmations = ConfirmationChecker(self.hooks, self.chain, self.ledger)
-        self.ledgers = LedgerChecker(self.chain, self.ledger)
+        self.ledgers = LedgerChecker(self.chain, self.ledger, self.nodes)
         self.promises = PromiseChecker(self.chain, self.ledgers, self.invariants)
         DeletionChecker(self.hooks, self.chain, self.ledgers, self.promises)
         self.hooks.on_send.append(check_phone_requests)
