@@ -140,6 +140,26 @@ def test_task_with_its_own_tokenizer_is_published_with_its_settings(
     assert announced.task_minimum_label_votes == 3
 
 
+@pytest.mark.parametrize("is_recorded", [True, False])
+def test_task_is_refused_while_a_lower_minimum_is_pending(
+    create_running_cluster, tmp_path, is_recorded
+):
+    cluster = create_running_cluster(3, minimum_label_votes=3, cluster_version=7)
+    client, peer_directory = (
+        create_clients(cluster)[1],
+        cluster.get_peer_directory(cluster.peers[1]),
+    )
+    create_task(tmp_path).write_file(path := tmp_path / "next.task")
+    if is_recorded:
+        run_command("settings", "set", cluster.directory, peer_directory, "--minimum-label-votes=2")
+    else:
+        with open_signer(cluster.directory, client) as signer:  # as if the connection then fails
+            append_order(signer, build_settings_order({"minimum_label_votes": 2}))
+
+    assert "lowers the network's minimum to 2" in publish_task(cluster, path, exit_code=1)
+    assert client.get_settings().announced_task is None
+
+
 def test_upload_fails_if_the_server_discards_it(monkeypatch):
     client, offsets = Client("http://127.0.0.1:1", "token"), iter([2**20, 0])
     answers = (f'{{"offset": {offset}}}'.encode() for offset in offsets)

@@ -1,5 +1,6 @@
 """The rules of a visit, for each implementation of a phone."""
 
+import itertools
 import json
 import logging
 import socket
@@ -279,8 +280,8 @@ def test_interrupted_download_continues_in_the_next_visit(network, phone, is_dam
     assert phone.run_visit() == ["REFUSED invalid_request"]
     network.requests.clear()
     assert phone.run_visit() == ["labels 1 7", "NOT_VOTED"]
-    offsets = [request.query.get("offset") for request in network.list_requests("state")]
-    assert offsets == ["9000"] + [None] * is_damaged
+    requests = [(request.route, request.query.get("offset")) for request in network.requests]
+    assert requests == [("state", "9000"), *[("state", None)] * is_damaged, ("enrollment", None)]
     assert np.array_equal(phone.read_labels(1), network.labels[1].vector)
 
 
@@ -316,10 +317,12 @@ def test_unregistered_phone_sends_its_ticket_again(network, phone):
     assert phone.run_visit() == ["VOTED"]
 
 
-def test_no_server_is_asked_before_its_retry_after(network, phone):
-    refuse_requests(network, "state", 429, "rate_limited", ("Retry-After", 3000), count=9)
+@pytest.mark.parametrize("routes", [["state"], ["state", "enrollment"]], ids="-".join)
+def test_no_server_is_asked_before_its_retry_after(network, phone, routes):
+    refuse_requests(network, routes[-1], 429, "rate_limited", ("Retry-After", 3000), count=9)
     assert phone.run_visit() == ["TIMED_OUT"]
-    assert sorted(request.server for request in network.requests) == list(range(SERVER_COUNT))
+    requests = [(request.server, request.route) for request in network.requests]
+    assert sorted(requests) == sorted(itertools.product(range(SERVER_COUNT), routes))
 
 
 def test_phone_waits_and_begins_a_second_pass(network, phone):
@@ -334,10 +337,12 @@ def test_phone_waits_and_begins_a_second_pass(network, phone):
     assert request_times[-1] - request_times[0] >= 0.99
 
 
-def test_two_overloaded_servers_end_a_pass(network, phone):
-    refuse_requests(network, "state", 503, "overloaded", ("Retry-After", 3000), count=9)
+@pytest.mark.parametrize("routes", [["state"], ["state", "enrollment"]], ids="-".join)
+def test_two_overloaded_servers_end_a_pass(network, phone, routes):
+    refuse_requests(network, routes[-1], 503, "overloaded", ("Retry-After", 3000), count=9)
     assert phone.run_visit() == ["TIMED_OUT"]
-    assert len(network.requests) == 2 < SERVER_COUNT
+    assert len({request.server for request in network.requests}) == 2 < SERVER_COUNT
+    assert list_routes(network) == routes * 2
 
 
 def test_python_phone_waits_longer_for_a_connection_after_two_failures(

@@ -1,5 +1,6 @@
 """Creates the model that the options of `tallynet learn` name. PyTorch is imported on demand."""
 
+import contextlib
 import importlib.util
 import os
 from collections.abc import Callable
@@ -17,8 +18,9 @@ from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.neural_model import PRIVATE_EPOCH_COUNT, NeuralModel
 from tallynet.learning.next_word import Examples, NextWordModel
 from tallynet.learning.task import Task
+from tallynet.learning.task_tracker import select_task_path
 from tallynet.learning.text import TextWatcher, read_lines
-from tallynet.learning.text_task import Vocabulary
+from tallynet.learning.text_task import Vocabulary, read_text_task
 
 task_option = click.option(
     "--task", "task_path", type=EXISTING_FILE, required=True, help="Output of `learn build`."
@@ -49,6 +51,17 @@ training_checkpoint_option = click.option(
 def check_training_text(text_path: Path, checkpoint_path: Path) -> None:
     if not (os.path.exists(text_path) or os.path.exists(checkpoint_path)):
         raise click.BadParameter(f"File '{text_path}' does not exist.", param_hint="'--text'")
+
+
+def read_training_task(task_path: Path, checkpoint_path: Path) -> KeyboardTask | Task:
+    """If the file of the checkpoint's task is damaged, the learner begins with `task_path`.
+
+    It reports the damage, and downloads that file before it loads the checkpoint.
+    """
+    if (path := select_task_path(task_path, checkpoint_path)) != task_path:
+        with contextlib.suppress(OperatorError):
+            return read_text_task(path)
+    return read_text_task(task_path)
 
 
 def create_learner(

@@ -47,7 +47,18 @@ def publish_task(
             f"the task needs {task.minimum_label_votes} votes for a label, and the network has "
             f"{minimum}; first run `tallynet settings set` with --minimum-label-votes"
         )
-    lists = read_network_keyring(read_genesis(directory), client).server_lists
+    keyring = read_network_keyring(read_genesis(directory), client)
+    with open_signer(directory, client) as signer:  # it also has the orders of failed commands
+        unrecorded = [o for o in signer.keyring.orders if o not in keyring.orders]
+    # Below cluster version 8 the order lacks the task's minimum, so no server can check this.
+    planned = keyring.settings.iterate_planned_settings(unrecorded)
+    if (minimum := min(item.minimum_label_votes for item in planned)) < task.minimum_label_votes:
+        raise OperatorError(
+            f"the task needs {task.minimum_label_votes} votes for a label, and a pending order "
+            f"lowers the network's minimum to {minimum}; raise it with `tallynet settings set "
+            "--minimum-label-votes`, and wait until that applies"
+        )
+    lists = keyring.server_lists
     if lists and lists[-1].content.minimum_label_votes < task.minimum_label_votes:
         # Phones check the list's minimum, which an order for a higher one has left behind.
         submit_server_list(directory, client, sign_server_list(directory, client), timeout_seconds)

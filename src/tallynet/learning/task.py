@@ -28,6 +28,8 @@ class BaseTask(abc.ABC):
     minimum_label_votes: int
     # Whether the privacy of a vote depends on the network's minimum being at least the task's.
     requires_minimum_label_votes = False
+    # Whether its learners then abstain, instead of failing, in a network that has a final round.
+    abstains_below_minimum = False
     accuracy_probe_count = 0  # the last ones of `probe_count`; see `tally/accuracy.py`
 
     @abc.abstractmethod

@@ -10,7 +10,13 @@ from tallynet.protocol.genesis import Settings
 _logger = logging.getLogger(__name__)
 
 
-def check_task(task: BaseTask, status: api.PeerStatus | Settings) -> None:
+def check_task(
+    task: BaseTask, status: api.PeerStatus | Settings, last_final_round: int = 0
+) -> bool:
+    """Return False if the learner must abstain on every probe.
+
+    Its abstention keeps the rounds final, which an order for a higher minimum needs.
+    """
     settings = task.create_settings()
     names = ("probe_count", "class_count", "averaged_probe_count")
     has_equal_sizes = all(getattr(status, name) == getattr(settings, name) for name in names)
@@ -22,6 +28,16 @@ def check_task(task: BaseTask, status: api.PeerStatus | Settings) -> None:
             f"this task needs a network created with {task.format_init_options()}"
         )
     if status.minimum_label_votes < task.minimum_label_votes:
+        if task.abstains_below_minimum and last_final_round > 0:
+            _logger.warning(
+                "the network's minimum label votes is %d, and the task's is %d, so this learner "
+                "abstains. The operator must run `tallynet settings set --minimum-label-votes %d` "
+                "and then, in a network with phones, `tallynet gateway publish`",
+                status.minimum_label_votes,
+                task.minimum_label_votes,
+                task.minimum_label_votes,
+            )
+            return False
         if task.requires_minimum_label_votes:
             raise OperatorError(
                 f"the network's minimum label votes is {status.minimum_label_votes}, and the "
@@ -34,3 +50,4 @@ def check_task(task: BaseTask, status: api.PeerStatus | Settings) -> None:
             status.minimum_label_votes,
             task.minimum_label_votes,
         )
+    return True

@@ -7,6 +7,7 @@ import contextlib
 import copy
 import glob
 import hashlib
+import logging
 from pathlib import Path
 
 import msgspec
@@ -25,6 +26,8 @@ from tallynet.learning.task import BaseTask, Task
 from tallynet.runtime.files import PUBLIC_FILE_MODE, is_existing_path, replace_file
 
 _NAME_LENGTH = 16
+
+_logger = logging.getLogger(__name__)
 
 
 class UnusableTaskError(OperatorError):
@@ -59,11 +62,23 @@ class TaskTracker:
         # it to the next process, so it counts as missing once the file is deleted.
         is_stored = self.can_migrate and is_existing_path(self._locate_file(task.compute_digest()))
         self._given_tasks = [] if is_stored else [task]
+        self._is_file_valid: dict[str, bool] = {}  # by task digest, for the files that it has read
 
     def has_task(self, task_digest: str) -> bool:
+        """A damaged file counts as missing, so that `add_file` replaces it."""
         if self._find_loaded_task(task_digest) is not None:
             return True
-        return self.can_migrate and is_existing_path(self._locate_file(task_digest))
+        if not self._has_file(task_digest):
+            return False
+        if task_digest not in self._is_file_valid:
+            try:
+                self._read_task(task_digest)
+            except OperatorError as error:
+                _logger.warning("%s", error)
+        return self._is_file_valid[task_digest]
+
+    def has_damaged_file(self, task_digest: str) -> bool:
+        return self._has_file(task_digest) and not self.has_task(task_digest)
 
     def add_file(self, task_digest: str, content: bytes) -> None:
         """Store the file of a published task, or raise `UnusableTaskError`."""
@@ -71,6 +86,7 @@ class TaskTracker:
         if isinstance(self._learner, FeatureLearner) and isinstance(task, Task):
             self._check_migration(self._learner, task)
         replace_file(self._locate_file(task_digest), content, PUBLIC_FILE_MODE)
+        self._is_file_valid[task_digest] = True
 
     def change_task(self, task_digest: str, first_round: int | None) -> None:
         """`has_task` must be true for it. See `MigratingLearner` for `first_round`."""
@@ -86,7 +102,7 @@ class TaskTracker:
     ) -> tuple[CheckpointHeader, State]:
         """Refuse a checkpoint of an unknown task or another network. The learner is not changed."""
         path = self._checkpoint_path
-        if not self.has_task(digest := read_task_digest(path)):
+        if not (self.has_task(digest := read_task_digest(path)) or self._has_file(digest)):
             digest = self.task.compute_digest()
         header, state = read_matching_checkpoint(path, self._learner, digest)
         if header.network_digest != network_digest:
@@ -149,17 +165,24 @@ class TaskTracker:
                 if path.stat().st_mtime_ns < current.stat().st_mtime_ns:
                     path.unlink()
 
+    def _has_file(self, task_digest: str) -> bool:
+        return self.can_migrate and is_existing_path(self._locate_file(task_digest))
+
     def _locate_file(self, task_digest: str) -> Path:
         return locate_task_file(self._checkpoint_path, task_digest)
 
     def _read_task(self, task_digest: str) -> BaseTask:
         path = self._locate_file(task_digest)
         try:
-            return self._decode_task(task_digest, path.read_bytes())
+            task = self._decode_task(task_digest, path.read_bytes())
         except UnusableTaskError as error:
+            self._is_file_valid[task_digest] = False
             raise OperatorError(
-                f"{path}: {error}. Replace it with `tallynet task fetch`"
+                f"{path}: {error}. The learner downloads it again; `tallynet task fetch` can also "
+                "replace it"
             ) from error
+        self._is_file_valid[task_digest] = True
+        return task
 
     def _decode_task(self, task_digest: str, content: bytes) -> BaseTask:
         prefix = f"{type(self._learner).__name__} cannot use the task {task_digest}"

@@ -92,6 +92,8 @@ class TrainingLoop:
         self._periods = TaskPeriods(client, self._rounds)
         self._unusable_files: set[str] = set()
         self._checked: tuple[BaseTask, int] | None = None  # a task, and the minimum of label votes
+        self._may_vote = False  # under `_checked`; otherwise it abstains
+        self._replace_damaged_task(path)
         self._check_first_task(path)
         self._checkpoint = CheckpointStore(path, learner, self._rounds, self._tasks)
         self._select_mergeable()
@@ -132,6 +134,15 @@ class TrainingLoop:
                 first_round, max(first_round, last_round or 0), final_round
             )
 
+    def _replace_damaged_task(self, checkpoint_path: Path) -> None:
+        if is_existing_path(checkpoint_path) and self._tasks.has_damaged_file(
+            digest := read_task_digest(checkpoint_path)
+        ):
+            round_number = self._get_last_final_round() + 1
+            for period in self._periods.periods:
+                if period.task_digest == digest and period.file_digest:
+                    self._fetch_task(period, round_number)
+
     def _check_first_task(self, checkpoint_path: Path) -> None:
         """The given task, or that of the checkpoint, must be one that the network has or had."""
         try:
@@ -148,7 +159,7 @@ class TrainingLoop:
     def _check_task(self) -> None:
         """Compare the learner's task with the open round's. It logs a warning only once."""
         if (checked := (self.task, self._status.minimum_label_votes)) != self._checked:
-            check_task(self.task, self._status)
+            self._may_vote = check_task(self.task, self._status, self._status.last_final_round)
             self._checked = checked
 
     def _follow_task(self) -> None:
@@ -182,7 +193,7 @@ class TrainingLoop:
         *earlier, last = (p for p in self._periods.periods if p.first_round >= first.first_round)
         for period in earlier:
             try:
-                self._fetch_task(period)
+                self._fetch_task(period, self.completed_round + 1)
             except UnusableTaskError:
                 _logger.warning(
                     "%s cannot use the task %s, which begins in round %d",
@@ -192,10 +203,10 @@ class TrainingLoop:
                 )
             else:
                 return period
-        self._fetch_task(last)
+        self._fetch_task(last, self.completed_round + 1)
         return last
 
-    def _fetch_task(self, period: TaskPeriod) -> None:
+    def _fetch_task(self, period: TaskPeriod, waiting_round: int) -> None:
         if self._tasks.has_task(period.task_digest):
             return
         if not (self._tasks.can_migrate and period.file_digest):
@@ -205,7 +216,7 @@ class TrainingLoop:
                 "with a new checkpoint"
             )
         content = self._rounds.retry_round_request(
-            self.completed_round + 1,
+            waiting_round,
             lambda: self._client.read_task_file(
                 period.file_digest, self._rounds.get_request_timeout()
             ),
@@ -307,6 +318,10 @@ class TrainingLoop:
     def _create_vote(self, round_number: int) -> _Vote:
         if self._vote is None or self._vote.round != round_number:
             self._check_task()  # an order can lower the minimum of label votes
+            if not self._may_vote:
+                vector = np.full(self.task.create_settings().probe_count, ABSTAIN, np.int32)
+                self._vote = _Vote(round_number, vector, 0.0)
+                return self._vote
             previous = self._fetch_previous_labels(round_number)
             start_time = time.monotonic()
             with wrap_learner_errors(self._learner, "predict_vote", round_number):

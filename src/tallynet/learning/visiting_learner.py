@@ -11,7 +11,14 @@ from msgspec.structs import replace
 from tallynet.errors import OperatorError
 from tallynet.learning.checkpoint import CheckpointHeader, save_checkpoint
 from tallynet.learning.checkpoint_store import ChainMismatchError
-from tallynet.learning.learner import Array, Learner, LostRound, RoundLabels, ScheduledLearner
+from tallynet.learning.learner import (
+    Array,
+    Learner,
+    LostRound,
+    RoundLabels,
+    ScheduledLearner,
+    State,
+)
 from tallynet.learning.learner_calls import wrap_learner_errors
 from tallynet.learning.task import BaseTask
 from tallynet.learning.task_check import check_task
@@ -53,9 +60,13 @@ class VisitingLearner(LabelArchive):
         self._open_task, self._minimum_label_votes = genesis.settings.task, 1
         digest = genesis.compute_digest().hex()
         header = CheckpointHeader(type(learner).__name__, task.compute_digest(), digest, 0)
+        self._deferred_state: State | None = None  # until a visit has replaced its task's file
         if is_existing_path(checkpoint_path):
             header, state = self._tasks.read_checkpoint(digest, "phone")
-            self._tasks.resume_learner(header, state)
+            if self._tasks.has_task(header.task_digest):
+                self._tasks.resume_learner(header, state)
+            else:
+                self._deferred_state = state
         else:
             self._tasks.reset_learner()
         self._header = header
@@ -73,6 +84,9 @@ class VisitingLearner(LabelArchive):
 
     def get_last_learned_round(self) -> int:
         return self.completed_round
+
+    def has_learned_task(self) -> bool:
+        return self._tasks.has_task(self._header.task_digest)
 
     def accept_lost_round(self, round_number: int, decision_hash: str) -> None:
         self._lost_round_hashes[round_number] = decision_hash
@@ -97,7 +111,8 @@ class VisitingLearner(LabelArchive):
             raise self._describe_mismatch("is not final on this phone")
         self.learn_new_rounds()
         self._enter_round(round_number, self._open_task.task_digest)
-        self._check_open_task()
+        if not self._check_open_task(round_number - 1):
+            return np.full(self._open_task.probe_count, ABSTAIN)
         previous = self._read_round(round_number - 1) if round_number > 1 else None
         with wrap_learner_errors(self._learner, "predict_vote", round_number):
             self._prepare_vote()
@@ -108,6 +123,9 @@ class VisitingLearner(LabelArchive):
 
     def learn_new_rounds(self) -> None:
         """Distill the archived rounds after the checkpoint's, those of one task at once."""
+        if self._deferred_state is not None:
+            self._tasks.resume_learner(self._header, self._deferred_state)
+            self._deferred_state = None
         completed = self.read_labels(number := self.completed_round)
         actual_hash = completed.decision_hash if completed else self._lost_round_hashes.get(number)
         if actual_hash and self._header.decision_hash not in (None, actual_hash):
@@ -145,7 +163,7 @@ class VisitingLearner(LabelArchive):
     def _save_checkpoint(self) -> None:
         save_checkpoint(self._checkpoint_path, self._learner, self._header)
 
-    def _check_open_task(self) -> None:
+    def _check_open_task(self, last_final_round: int = 0) -> bool:
         """The certificate of a task does not have the number of its averaged probes."""
         task, own = self._open_task, self._tasks.task
         averaged_count = min(own.create_settings().averaged_probe_count, task.probe_count)
@@ -156,7 +174,7 @@ class VisitingLearner(LabelArchive):
             task_digest=task.task_digest,
             minimum_label_votes=self._minimum_label_votes,
         )
-        check_task(own, settings)
+        return check_task(own, settings, last_final_round)
 
     def _read_task_digest(self, round_number: int) -> str | None:
         if (result := self.read_labels(round_number)) is None:

@@ -26,6 +26,11 @@ async def backfill_rounds(
     if 0 < learned <= last_round and await _obtain_labels(session, url, store, learned) is None:
         result = decode_result(await fetch_old_result(session, url, learned))
         store.accept_lost_round(learned, result.decision_hash.hex())
+    if downloads and 0 < learned <= last_round and not store.has_learned_task():
+        result = decode_result(await fetch_old_result(session, url, learned))
+        await downloads.fetch_round_task(session, url, result)
+        if not store.has_learned_task():
+            await downloads.fetch_next_task(session, url, result)
     # The labels have only the digest of their task, and its result has the rest.
     held, task_digests = session.state.final_result, set()
     if downloads and held and learned < last_round:

@@ -95,6 +95,10 @@ class LabelStore(Application, abc.ABC):
         """A visit fetches the labels and the tasks that the store lacks from that round on."""
         return None
 
+    def has_learned_task(self) -> bool:
+        """If not, a visit fetches the tasks of the last learned round and of the next one."""
+        return True
+
     def accept_lost_round(self, round_number: int, decision_hash: str) -> None:
         """The last learned round has this decision, and no server has its labels."""
 

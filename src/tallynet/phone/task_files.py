@@ -66,6 +66,10 @@ class TaskDownloads:
         else:
             await self._fetch_task_after(session, url, result.round_number - 1, result.task)
 
+    async def fetch_next_task(self, session: Session, url: str, result: Result) -> None:
+        """Fetch the task of the round after that of `result`."""
+        await self._deliver_file(session, url, result.next_task)
+
     async def fetch_open_task(self, session: Session, url: str, task: Task) -> None:
         """Fetch `task`, which is that of the round after the last decided one."""
         state = session.state

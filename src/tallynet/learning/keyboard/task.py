@@ -131,6 +131,8 @@ class KeyboardTask(BaseTask):
             if alphabet is None
             else Spelling(self.class_count, spelling_count, alphabet)
         )
+        # Release 0.3.0 votes on such a task under any minimum, so running networks have lower ones.
+        self.abstains_below_minimum = alphabet is None or spelling_count == 0
         word_probe_count = content.context_probe_count + spelling_count
         self.accuracy_probe_count = content.accuracy_probe_count
         self.probe_count = word_probe_count + self.accuracy_probe_count

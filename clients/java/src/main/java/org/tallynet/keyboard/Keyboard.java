@@ -67,6 +67,16 @@ public final class Keyboard {
         return keyboard;
     }
 
+    /** Begins again with {@code task}, and keeps only which messages {@code state} holds out. */
+    static Keyboard restartState(KeyboardTask task, WordSegmenter segmenter, byte[] state)
+            throws IOException {
+        DataInputStream input = openState(state);
+        input.readUTF();
+        Keyboard keyboard = new Keyboard(task, segmenter);
+        keyboard.heldOutRule.readState(input);
+        return keyboard;
+    }
+
     /** Returns the digest of the task that {@link #decodeState} needs for {@code state}. */
     public static String readTaskDigest(byte[] state) throws IOException {
         return openState(state).readUTF();

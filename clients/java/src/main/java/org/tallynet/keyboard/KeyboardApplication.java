@@ -2,6 +2,7 @@ package org.tallynet.keyboard;
 
 import java.io.File;
 import java.io.IOException;
+import java.util.logging.Logger;
 import org.tallynet.voter.Application;
 import org.tallynet.voter.DurableFile;
 import org.tallynet.voter.Labels;
@@ -9,6 +10,7 @@ import org.tallynet.voter.Task;
 
 /** Connects a {@link Keyboard} to the visits of a phone, and stores it in {@code directory}. */
 public abstract class KeyboardApplication implements Application {
+    private static final Logger LOGGER = Logger.getLogger("org.tallynet.keyboard");
     private static final String STATE_NAME = "keyboard";
 
     private final File directory;
@@ -37,6 +39,7 @@ public abstract class KeyboardApplication implements Application {
 
     @Override
     public void acceptLabels(Labels labels) throws IOException {
+        replaceMissingTask(labels.task.taskDigest);
         Keyboard changed = readKeyboard();
         if (labels.roundNumber > changed.getLastRound()) { // a call can be repeated
             if (hasTask(labels.task)) {
@@ -72,6 +75,7 @@ public abstract class KeyboardApplication implements Application {
 
     @Override
     public int[] computeVote(int roundNumber) throws IOException {
+        replaceMissingTask(openTask.getDigest());
         Keyboard changed = readKeyboard();
         changeTask(changed, openTask);
         changed.setMessages(readMessages());
@@ -87,6 +91,7 @@ public abstract class KeyboardApplication implements Application {
 
     @Override
     public void discardRounds(int firstRound) throws IOException {
+        replaceMissingTask(shippedTask.getDigest());
         Keyboard changed = readKeyboard();
         changed.discardRounds(firstRound);
         writeState(changed);
@@ -99,14 +104,31 @@ public abstract class KeyboardApplication implements Application {
         tasks.deleteOtherFiles(task.getDigest());
     }
 
-    /** Nothing is cached, since another object or process may have visited in between. */
-    private Keyboard readKeyboard() throws IOException {
-        byte[] state;
+    /**
+     * A visit fetches no task that the network has left, and the learned labels are classes of the
+     * state's task. So a keyboard that has lost that file begins again.
+     */
+    private void replaceMissingTask(String nextDigest) throws IOException {
+        byte[] state = readState();
+        if (state == null) return;
+        String digest = Keyboard.readTaskDigest(state);
+        if (tasks.hasTask(digest) || digest.equals(nextDigest)) return;
+        LOGGER.warning("the keyboard discards its labels, since it lacks their task " + digest);
+        KeyboardTask task = tasks.hasTask(nextDigest) ? tasks.readTask(nextDigest) : shippedTask;
+        writeState(Keyboard.restartState(task, WordSegmenter.PLATFORM, state));
+    }
+
+    private byte[] readState() throws IOException {
         synchronized (KeyboardApplication.class) { // the file refuses a second thread
             try (DurableFile file = DurableFile.open(directory, STATE_NAME)) {
-                state = file.readContent();
+                return file.readContent();
             }
         }
+    }
+
+    /** Nothing is cached, since another object or process may have visited in between. */
+    private Keyboard readKeyboard() throws IOException {
+        byte[] state = readState();
         if (state == null) return new Keyboard(shippedTask, WordSegmenter.PLATFORM);
         KeyboardTask task = tasks.readTask(Keyboard.readTaskDigest(state));
         return Keyboard.decodeState(task, WordSegmenter.PLATFORM, state);

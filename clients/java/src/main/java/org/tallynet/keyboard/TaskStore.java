@@ -27,17 +27,19 @@ final class TaskStore {
         return digest.equals(shipped.getDigest()) || locateFile(digest).exists();
     }
 
-    /** A file that is no keyboard task with that digest is not stored. */
+    /** A file that is no keyboard task with that digest, or exceeds the heap, is not stored. */
     void addFile(String digest, byte[] content) throws IOException {
         try {
             String actual = KeyboardTask.decodeFile(content).getDigest();
             if (!actual.equals(digest))
                 throw new IllegalArgumentException("its file has the digest " + actual);
+            writeFile(digest, content);
         } catch (IllegalArgumentException error) {
             LOGGER.warning("cannot use the task " + digest + ": " + error.getMessage());
-            return;
+        } catch (OutOfMemoryError error) { // the file's size does not bound the decoded size
+            LOGGER.warning("cannot use the task " + digest + ": it exceeds the heap of "
+                    + Runtime.getRuntime().maxMemory() + " bytes");
         }
-        writeFile(digest, content);
     }
 
     /** Call it before the stored keyboard names {@code task}. */
