@@ -6,6 +6,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 
 ## Decisions
 
+- [Keyboards abstain below their minimum](decisions/abstention-below-the-minimum.md)
 - [A phone whose address changes](decisions/address-changes.md)
 - [Where a round's time goes after the stalls](decisions/after-the-stalls.md)
 - [What the table led to, and what stands in the way](decisions/after-the-table.md)
@@ -701,6 +702,11 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [sim-50: two checks of the simulator refused correct runs](bugs/sim-50-two-false-violations.md)
 - [sim-400: a late request for a fold counted as a message without authorization](bugs/sim-400-late-fold-request-counted-as-refused.md)
 - [storage-1: a round whose partial sum was lost stayed missing for ever](bugs/storage-1-lost-round-stays-missing.md)
+- [tasks-31: the upgrade stops keyboards whose task spells nothing](bugs/tasks-31-upgrade-stops-keyboards-without-spelling.md)
+- [tasks-32: `task publish` ignores a pending lower minimum](bugs/tasks-32-publish-ignores-a-pending-lower-minimum.md)
+- [tasks-33: a damaged task file stops a Python learner for good](bugs/tasks-33-damaged-task-file-stops-a-learner.md)
+- [tasks-34: a Java keyboard that lacks the task of its state never recovers](bugs/tasks-34-java-keyboard-lacks-the-task-of-its-state.md)
+- [tasks-35: an announced task ends each Java visit with `OutOfMemoryError`](bugs/tasks-35-announced-task-exceeds-the-java-heap.md)
 - [trust-1: one message from a modified phone forges a round](bugs/trust-1-one-phone-forges-a-round.md)
 - [trust-2: a voter can make two vectors with one id](bugs/trust-2-short-vote-ids.md)
 - [upgrade-31: a proposer of 0.3.0 never aborted for a blocked cell with an upgraded leader](bugs/upgrade-31-old-proposer-ignores-a-blocked-cell.md)

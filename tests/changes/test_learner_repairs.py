@@ -65,7 +65,7 @@ def test_learners_download_a_damaged_announced_task_again(keyboard_fleet):
 
 
 @pytest.mark.parametrize("has_switched", [False, True])
-@pytest.mark.parametrize("device_name", ["visitor"])
+@pytest.mark.parametrize("device_name", ["visitor", "trainer"])
 def test_learner_downloads_the_damaged_task_of_its_checkpoint_again(
     keyboard_fleet, device_name, has_switched
 ):

@@ -17,6 +17,7 @@ from tallynet.cli.learn_models import (
     create_learner,
     import_torch,
     model_option,
+    read_training_task,
     task_option,
     training_checkpoint_option,
     training_text_option,
@@ -204,7 +205,7 @@ def train_model(
     target_path = checkpoint_path.resolve()  # a link may change while the lock is held
     # The key is the only file of a peer directory that no command replaces.
     with lock_exclusively(peer_directory / KEY_NAME, message), lock_checkpoint(target_path):
-        task = read_text_task(select_task_path(task_path, target_path))
+        task = read_training_task(task_path, target_path)
         learner, prepare_vote = create_learner(
             model_name, task, text_path, is_existing_path(target_path), votes_on_every_probe
         )
