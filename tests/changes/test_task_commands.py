@@ -15,6 +15,7 @@ from tallynet.client import (
     RoundNotOpenError,
     WrongTaskError,
 )
+from tallynet.cluster import creation
 from tallynet.cluster.key_orders import append_order
 from tallynet.cluster.signer import open_signer
 from tallynet.learning.keyboard.tokens import Tokenizer
@@ -142,9 +143,10 @@ def test_task_with_its_own_tokenizer_is_published_with_its_settings(
 
 @pytest.mark.parametrize("is_recorded", [True, False])
 def test_task_is_refused_while_a_lower_minimum_is_pending(
-    create_running_cluster, tmp_path, is_recorded
+    create_running_cluster, tmp_path, monkeypatch, is_recorded
 ):
-    cluster = create_running_cluster(3, minimum_label_votes=3, cluster_version=7)
+    monkeypatch.setattr(creation, "NEWEST_VERSION", 7)  # as release 0.3.0 creates a network
+    cluster = create_running_cluster(3, minimum_label_votes=3, requires_signed_reads=False)
     client, peer_directory = (
         create_clients(cluster)[1],
         cluster.get_peer_directory(cluster.peers[1]),
