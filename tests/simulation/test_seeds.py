@@ -13,6 +13,7 @@ from tallynet.simulation.scenario import (
     _generate_always_on_scenario,
     _generate_scenario_without_handover,
     generate_scenario,
+    set_oldest_version,
 )
 from tests.simulation.fault_points import inject_faults
 from tests.simulation.seeded_bugs import SEEDED_BUGS
@@ -47,6 +48,16 @@ def test_seed_violates_nothing_without_its_handover(seed):
 def test_seed_meets_the_round_timeouts_if_no_peer_sleeps(seed):
     """Sleep adds four days to each round timeout of a seed."""
     failure = run_scenario(_generate_always_on_scenario(seed)).failure
+    assert failure is None, failure.detail
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [seed for seed in range(100) if (item := generate_scenario(seed)) != set_oldest_version(item)],
+)
+def test_seed_violates_nothing_at_the_oldest_cluster_version(seed):
+    """A network keeps that version until its operator orders the upgrade."""
+    failure = run_scenario(set_oldest_version(generate_scenario(seed))).failure
     assert failure is None, failure.detail
 
 

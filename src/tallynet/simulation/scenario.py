@@ -190,6 +190,10 @@ def generate_scenario(seed: int) -> Scenario:
     is_upgrading = scenario.settings_order_count > 0  # `SettingsOperator` orders the upgrade
     if Random(f"version {seed}").random() >= (0.5 if is_upgrading else 0.05):
         return scenario
+    return set_oldest_version(scenario)
+
+
+def set_oldest_version(scenario: Scenario) -> Scenario:
     settings = structs.replace(scenario.genesis.settings, cluster_version=OLDEST_VERSION)
     return replace(scenario, genesis=structs.replace(scenario.genesis, settings=settings))
 
