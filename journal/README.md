@@ -18,6 +18,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The bridge: which parameters to merge, and how](decisions/bridge.md)
 - [The search for a vote to carry over backs off without limit](decisions/carry-search-backoff.md) (superseded by [the ledger](decisions/ledger.md))
 - [Naming the chain in every message, and hashing stored bytes](decisions/chain-identity.md)
+- [The checks that changed after 0.3.0](decisions/checks-changed-after-0.3.0.md)
 - [Class names, and the arrays of a learner](decisions/class-names.md)
 - [What the close of the cells waits for](decisions/closing-the-cells.md)
 - [Rosters, and 40,000 peer directories](decisions/cluster-init.md)
