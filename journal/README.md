@@ -288,6 +288,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [disk-304: a backup could lack the sum that its database names](bugs/disk-304-backup-misses-a-replaced-sum.md)
 - [durability-31: a round stayed undecided if a checkpoint had listed the votes behind the tunnel](bugs/durability-31-recovered-batch-reuses-released-runner.md)
 - [durability-32: one crashed holder kept the tunnel from asking the other](bugs/durability-32-stopped-holder-hides-another.md)
+- [durability-33: the status was null for 4 s while a vote had too few holders](bugs/durability-33-null-status-while-a-fragment-is-late.md)
 - [gateway-1: disk replacements dropped the vote ids of expired phones](bugs/gateway-1-ids-of-expired-phones.md)
 - [gateway-2: joins after a rollback let a second result become final](bugs/gateway-2-joins-after-a-rollback.md)
 - [gateway-3: an inquiry denied a vector that was counted](bugs/gateway-3-inquiry-denies-a-counted-vector.md)

@@ -317,7 +317,21 @@ def test_recovery_repeats_only_a_settings_order_that_was_seen_applied(start_netw
     assert len(network.client.get_settings().orders) == is_applied
 
 
-def test_ledger_of_release_0_3_0_learns_the_verdicts_that_it_has_skipped(start_network):
+@pytest.mark.parametrize(
+    "is_refreshed",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="upgrade-33: a ledger of 0.3.0 records no verdict"
+            ),
+        ),
+    ],
+)
+def test_ledger_of_release_0_3_0_learns_the_verdicts_that_it_has_skipped(
+    start_network, is_refreshed
+):
     """upgrade-33."""
     network = start_network(1)
     network.back_up_servers("backup")
@@ -328,7 +342,8 @@ def test_ledger_of_release_0_3_0_learns_the_verdicts_that_it_has_skipped(start_n
     names = list(ledger)
     release_names = names[: names.index("phone_cohorts") + 1]
     path.write_text(json.dumps({name: ledger[name] for name in release_names}))
-    run_command("keys", "list", network.directory)
+    if is_refreshed:
+        run_command("keys", "list", network.directory)
     network.restore_servers("backup")
 
     output = network.run_recovery(0)

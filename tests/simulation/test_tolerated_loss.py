@@ -7,6 +7,7 @@ from random import Random
 import pytest
 
 from tallynet.protocol.interface import Table
+from tallynet.protocol.messages.cell_log import CellRequest
 from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.versions import NEWEST_VERSION, OLDEST_VERSION
@@ -220,6 +221,28 @@ def test_vote_without_a_twelfth_of_its_fragments_survives_the_loss(version, monk
     simulation.scheduler.advance_time(DETECTION_SECONDS)
 
     check_status(simulation, members, {1: [29]})
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize(("server_count", "outbound_only_count"), [(4, 8), (12, 18)])
+@pytest.mark.parametrize("dropped_types", [(StoreFragments,), (StoreFragments, CellRequest)])
+def test_round_is_missing_as_soon_as_a_vote_is_admitted_on_too_few_holders(
+    dropped_types, server_count, outbound_only_count, version, monkeypatch
+):
+    """durability-33. Without `CellRequest`, the holder does not even know of the vote."""
+    members = build_members(server_count, outbound_only_count)
+    simulation = start_fleet(members, monkeypatch, version)
+    holder, voter = simulation.chain.epoch.layout.cells[0].holders[-1], len(members) - 1
+    stop_time = simulation.scheduler.now + DETECTION_SECONDS
+
+    def drop_messages(_, destination, frame):
+        if destination == holder and simulation.scheduler.now < stop_time:
+            frame[:] = [message for message in frame if type(message) not in dropped_types]
+
+    simulation.hooks.on_send.insert(0, drop_messages)
+    admit_votes(simulation, [voter])
+
+    check_status(simulation, members, {1: [voter]})
 
 
 def test_silent_keeper_is_missing_if_a_returned_server_raises_the_loss(monkeypatch):

@@ -322,7 +322,13 @@ class ClientRequests:
         return min(filter(None, rounds), default=None)
 
     def _find_missing_round(self) -> int | None:
+        attempt = self._get_attempt()
+        # A lacking holder asks for a renewal only after a timeout, since most are merely late.
+        awaits_fragments = attempt is not None and (
+            attempt.holder.awaits_fragments() or attempt.cell_leader.has_uninformed_holder()
+        )
         rounds = (
+            self._history.epoch.round_number if awaits_fragments else None,
             self.find_unrepaired_round(),
             self._repair.silent_servers.find_missing_round(),
         )

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from tallynet.consensus.messages import NO_BALLOT, Accept, Reply, Request, compute_digest
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -71,6 +71,7 @@ class Holder:
         self.closing_time = -math.inf  # of the last sign that the cell is closing
         # For the fragments that the log shows as missing here. An earlier process may have had one.
         self._fragment_deadline = self._clock.now if acceptor.state.log.entries else math.inf
+        self._stored_voters = NO_PEERS  # whose fragments `awaits_fragments` has found
         self._counting_time = math.inf  # when to count the slices that are here
 
     @property
@@ -97,6 +98,21 @@ class Holder:
         """Whether the log is closed, and no vote's redundancy needs a fragment that is not here."""
         state = self._states.compute_state(self._acceptor.state.log.entries)
         return state.is_closed and not self._lacks_fragments()
+
+    def awaits_fragments(self) -> bool:
+        """Return whether a logged vote lacks its fragment here, before `_fragment_deadline`."""
+        if self._fragment_deadline == math.inf:
+            return False
+        state = self._states.compute_state(self._acceptor.state.log.entries)
+        if not self._may_lack_fragments(state):
+            return False
+        index = self._cell.holders.index(self._index)
+        self._stored_voters |= PeerSet.from_indices(
+            voter
+            for voter in state.voters - self._stored_voters
+            if self._store.has_fragment(voter, state.admissions[voter], index)
+        )
+        return not state.voters <= self._stored_voters
 
     def is_admitted(self, voter: int) -> bool:
         """Return whether this holder's log, which may not be committed, has a vote of `voter`."""

@@ -255,6 +255,9 @@ class CellLeader:
         if (voter := sender if request.is_own else request.voter) is not None:
             self._tracker.withdraw_announcement(voter, sender)
 
+    def has_uninformed_holder(self) -> bool:
+        return self._log.has_uninformed_holder()
+
     def handle_blocked_proposer(self) -> None:
         self._reports.has_refusal = True
 

@@ -64,6 +64,7 @@ class CellReplicator:
         self._adopted_length = 0
         self.has_adopted_log = False
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
+        self._lacking_lengths: dict[int, int] = {}  # by holder: the log that last names it lacking
         self._sent: dict[int, tuple[int, int]] = {}  # by holder: its session, and the log length
         self._request = PendingRequest(detector)
         self._progress_time = -math.inf  # of the last broadcast, or reply with a longer log
@@ -82,6 +83,13 @@ class CellReplicator:
         """Whether `committed` has every vote that an earlier ballot has committed."""
         return self.proposed is not None and self._applied_length >= self._adopted_length
 
+    def has_uninformed_holder(self) -> bool:
+        """Return whether an unsuspected holder has not accepted an entry that names it lacking."""
+        return self.proposed is not None and any(
+            self._lengths.get(holder, 0) < length and holder not in self._detector.suspected
+            for holder, length in self._lacking_lengths.items()
+        )
+
     def read_accepted_admissions(self) -> Admissions:
         """Return the admissions in this peer's own log, which phase 1 will probably adopt."""
         return CellState(self._acceptor.state.log.entries).admissions
@@ -93,6 +101,7 @@ class CellReplicator:
         start, encoded_entry = len(leader.entries), encode_value(entry)
         self.proposed.apply_entry(encoded_entry)
         leader.append_entry(encoded_entry)
+        self._lacking_lengths |= dict.fromkeys(entry.lacking_holders, start + 1)
         voters = PeerSet.from_indices(entry.admissions)
         entry_hash = compute_entry_hash(encoded_entry)
         redundancy = (entry.lacking_holders, entry.is_partial)
@@ -193,6 +202,9 @@ class CellReplicator:
             self._election.handle_quorum(leader.ballot)
             self.proposed, self.has_adopted_log = CellState(leader.entries), bool(leader.entries)
             self._adopted_length = len(leader.entries)
+            self._lacking_lengths = dict.fromkeys(
+                self.proposed.lacking_holders, len(leader.entries)
+            )
             if leader.entries:
                 self._outbox.count_mark(Mark.CELL_LOG_ADOPTED)
                 length = len(leader.entries)
