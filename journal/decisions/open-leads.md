@@ -16,10 +16,8 @@ Each comes from reading the code unless it says otherwise, and some were read be
 
 | lead | what is known |
 | --- | --- |
-| A vote is admitted right after a holder has returned, and the status is null while that holder lacks it. | Seen once on 4 servers: after the tolerated loss, one acknowledged vote was not recovered. A lacking holder reports itself only after `ping_timeout_seconds`, and the leader marks a vote as partial only for holders that it suspects. About 12 directed trials did not repeat it. |
 | Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
-| A server is rolled back during a stepwise `RoundExpiry`. | The old release may truncate closed sets that are not archived yet. |
-| The command line of 0.3.0 rewrites a ledger of this release. | It may drop the fields that it does not know. A recovery would then withdraw applied settings, and repeat removals without their options. |
+| A server is rolled back during a stepwise `RoundExpiry`. | 0.3.0 truncates that server's closed sets that are not archived yet. It should then repair the vote ids from other servers. |
 | `learn visit` takes one server's `labels_lost` as final. | That answer needs the reply of every server, but an outbound-only peer can bring the labels back later. The learner never reads that round again. |
 | A voided sum lacked only some blobs. | See the [open problems](sums-after-restores.md#open-problems) of that decision. |
 
@@ -47,6 +45,9 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | --- | --- |
 | `last_erased_round` does not rise on every peer after a mass pause. | Seen once on a loaded machine, for 180 s. 21 further runs and 120 simulated ones did not repeat it. The simulator does not cover `erased_height` of the real storage. |
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
+| Simulator seed 12 at cluster version 7 | It missed the limit of the phase with partial links on `a103d76e`, and passes on `c0a90feb`, perhaps only by timing. The tunnel needs version 8. |
+| A keyboard reports readiness for a task whose minimum of votes exceeds the network's. | The `task publish` of 0.3.0 can order that. Java keyboards, and those that spell, then fail. |
+| A Python checkpoint's task file is deleted, or a checkpoint, a phone's state or a Java keyboard's file is damaged. | Each visit fails until somebody restores or deletes the file. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
 | The proposer changes while a gateway is paused. | The new one does not await that gateway's phones unless it has heard it lately. Four simulated cases did not show it. |
@@ -55,7 +56,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | `learn visit` fetches old labels and tasks before it confirms. | A lost task file or a long backlog delays its confirmation. |
 | `TrainingLoop` on a running phone downloads an announced task between two votes. | A slow download delays the next vote, and an error restarts it at offset 0. |
 | A server of the old release joins in the `Final` that applies an upgrade. | No poll has asked it. |
-| At cluster version 7, a layout has too little parity. | `Holder._has_partial_vote` may ask for a renewal at every height. |
 | `Repair._find_undecodable_rounds` includes the first round of a new task. | That round needs no earlier labels. |
 | `peer backup` repeats its snapshot while a decision falls into each listing of the blobs. | It has no limit. 200 files did not suffice to show it. |
 | `audit` and `gateway publish` of 0.3.0 meet a chain of version 8. | They probably fail on `task_minimum_label_votes`. |
@@ -78,6 +78,7 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Recoveries | With servers of 0.3.0, `learn visit`, the Java keyboard, task switches or `--lost`; the dashboard afterwards |
 | Upgrades | New phones whose gateways all run 0.3.0; over 32 keepers in a mixed network; new Java and visiting phones under the upgrade's load |
 | Closing a round | Real aborts, the standby count and expiry in steps, by anybody but their developers |
+| Checks | `fault_check` exempts every voter from the rule of inclusion under any link fault; the simulator's late voter meets no paused gateway |
 | Size | 1,000,000 phones after this round's fixes; large or unusual rosters; the connection limit of `--metrics-listen` |
 | Clients | Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
 | Alerts | `TallynetGatewayNotSigning` has no case in `alert_cases.yml`. |
