@@ -1,9 +1,11 @@
 """A recovered vote is given up only if it is corrupt, or has delayed its round for 300 s."""
 
+import pytest
+
 from tallynet.protocol.chain.released_votes import MAX_RECOVERY_COUNT
 from tallynet.protocol.messages.dispersal import StoreFragments
-from tallynet.protocol.messages.inventory import SealedMessage
-from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
+from tallynet.protocol.messages.inventory import InventoryRequest, SealedMessage
+from tallynet.protocol.messages.tallying import FragmentsReply, FragmentsRequest, TaskResult
 from tests.simulation.support import (
     PROMPT_CHANGES,
     TIMEOUT_SECONDS,
@@ -96,3 +98,26 @@ def test_corrupt_vote_is_given_up_although_another_holder_never_returns():
     assert list_recovered_voters(simulation) == [voter] * MAX_RECOVERY_COUNT
     assert is_abandoned(simulation, voter)
     assert voter not in run_round(simulation, [*others, holder]).counted
+
+
+@pytest.mark.parametrize("holder_index", range(3))
+def test_holder_that_polls_reach_through_a_relay_and_that_stops_costs_no_tally_timeout(
+    holder_index,
+):
+    """It has answered the tunnel's probes too, and has never sent the proposer a message."""
+    simulation, servers, (voter,) = start_fleet(30, 1, holders_per_cell=3, relay_fanout=2)
+    holders, _ = release_vote(simulation, servers, voter)
+    chain, holder = simulation.chain, holders[holder_index]
+    simulation.network.lost_types = {FragmentsRequest, TaskResult, InventoryRequest}
+    simulation.start_peers([holder])
+    simulation.wait_until(
+        lambda: list_recovered_voters(simulation), TIMEOUT_SECONDS, "the recovery"
+    )
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers([holder])
+    simulation.network.lost_types = set()
+
+    def has_progress():
+        return chain.epoch.attempt > 2 or not chain.epoch.ledger.has_recovered_batch
+
+    simulation.wait_until(has_progress, TIMEOUT_SECONDS, "the abort or the sum")

@@ -16,6 +16,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec.structs import replace
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
@@ -44,6 +45,7 @@ class _Route:
     probe_time: float = -math.inf
     intermediary: int | None = None
     answer_time: float = -math.inf
+    poll_deadline: float = -math.inf  # an earlier answer is from a holder that polls reach
     expiry: float = -math.inf
 
 
@@ -102,10 +104,18 @@ class HolderTunnel:
 
         Its answers to later probes can wait behind whole votes on the intermediary's link.
         """
-        time = self._routes[holder].answer_time if holder in self._routes else -math.inf
-        start_time = self._clock.now - self._timing.tally_timeout_seconds
+        if (route := self._routes.get(holder)) is None:
+            return False
+        time = route.answer_time
+        start_time = max(route.poll_deadline, self._clock.now - self._timing.tally_timeout_seconds)
         is_recent = time > max(start_time, self._detector.get_heard_time(holder))
         return is_recent and self._history.epoch.is_server(holder)
+
+    def record_poll(self, responders: PeerSet) -> None:
+        """They have answered through relays. A probe's answer can follow that of the poll."""
+        for holder, route in self._routes.items():
+            if holder in responders:
+                route.poll_deadline = self._clock.now + self._timing.ping_timeout_seconds
 
     def send_request(self, holder: int, request: _Request) -> None:
         """`holder` has had a route in this round."""

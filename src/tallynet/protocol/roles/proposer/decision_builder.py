@@ -107,6 +107,7 @@ class DecisionBuilder:
 
     def handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
         self.is_poll_complete = is_complete
+        self._missed_inventories.record_poll(responders.members)
         if is_complete:
             self._silent = self._epoch.registry.acceptors - responders.members
             self.versions.handle_complete_poll(responders.members, self._evidence.versions)

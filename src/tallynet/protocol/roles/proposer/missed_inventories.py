@@ -37,6 +37,9 @@ class MissedInventories:
         if start_voter != self._start_voter:
             self._start_voter, self._windows, self._request_times = start_voter, {}, {}
 
+    def record_poll(self, responders: PeerSet) -> None:
+        self._tunnel.record_poll(responders)
+
     def extend_window(self, window: InventoryWindow) -> InventoryWindow:
         return reduce(merge_windows, self._windows.values(), window)
 
