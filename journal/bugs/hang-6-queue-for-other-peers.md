@@ -83,3 +83,5 @@ Without the wait, the first vote still fills the queue for 12 s. Probing fragmen
 **Cost.** In cells of few holders, a server with a stated rate waits one round trip, or one timeout if that holder has just failed, once in the life of its process. It was not run on real processes.
 
 **Test.** All cases of `test_each_voter_uploads_once_to_thin_servers_with_a_stated_rate` are ordinary tests.
+
+`test_pacing.py` modelled a link without receivers. Since a stated rate is probed too, its model answers the probe; its assertions are unchanged.

@@ -5,7 +5,7 @@ import pytest
 from tallynet.cluster import key_orders
 from tests.cluster.support import run_command
 from tests.gateway.processes import create_network
-from tests.operations.test_recovery_lists import RestorableNetwork
+from tests.operations.restorable_network import RestorableNetwork
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ import math
 import pytest
 
 from tallynet.protocol.messages.frames import encode_messages
+from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.placement.placement import MAX_KBPS
 from tests.protocol.support import PeerParts, build_disperser
 
@@ -23,7 +24,10 @@ def disperse_vote(uplink_kbps, slice_bytes, vote_count=1):
         if not parts.clock.run_due_calls():
             parts.clock.begin_check()
             disperser.check_timeouts()
-        for _, message in parts.take_messages():
+        for peer, message in parts.take_messages():
+            if type(message) is Ping:  # the probe that follows the first large fragment
+                parts.detector.uplink.handle_reply(peer)
+                continue
             seconds = len(encode_messages([message])) * 8 / 1000 / uplink_kbps
             idle_time = max(idle_time, parts.clock.now) + seconds
             times.append((parts.clock.now, idle_time))

@@ -12,6 +12,7 @@ from tallynet.protocol.messages.reports import CloseRequest, ClosingStage
 from tallynet.protocol.records.settings_history import build_settings_order
 from tallynet.simulation.frames import PhoneRequest
 from tallynet.simulation.scenario import build_member
+from tests.simulation.late_voters import KINDS, assert_vote_counts, start_with_late_voter
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -30,16 +31,6 @@ from tests.simulation.support import (
     submit_votes,
     synchronize_unix_clocks,
 )
-
-KINDS = {"outbound_only": {"accepts_inbound": False}, "phone": {"is_intermittent": True}}
-
-
-def start_with_late_voter(kind, server_count=9, **settings):
-    """Return a simulation and its last peer."""
-    members = [*map(build_member, range(server_count)), build_member(server_count, **KINDS[kind])]
-    simulation = start_network(members, FIXED_RATES, **settings)
-    simulation.scheduler.advance_time(20)  # a new gateway reports all phones as running
-    return simulation, server_count
 
 
 def list_proposers(simulation):
@@ -62,13 +53,6 @@ def collect_attendances(simulation):
                 process.request_flush()
         simulation.scheduler.advance_time(0.1)
     return {tuple(reply.admitted) for reply in replies if reply}
-
-
-def assert_vote_counts(simulation, voter, delay_seconds):
-    last_final_round = simulation.last_final_round
-    simulation.scheduler.advance_time(delay_seconds)
-    assert simulation.last_final_round == last_final_round
-    assert voter in run_round(simulation, [voter]).counted
 
 
 @pytest.mark.parametrize("count", [2, 3])

@@ -2,8 +2,8 @@
 
 import pytest
 
+from tests.simulation.late_voters import assert_vote_counts, start_with_late_voter
 from tests.simulation.support import admit_votes, cut_links
-from tests.simulation.test_closing import assert_vote_counts, start_with_late_voter
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="votes-32: it still hears a server")
