@@ -391,6 +391,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-900: a sum that a checkpoint had omitted waited for the whole delay again](bugs/hang-900-omitted-sum-waits-again.md)
 - [hang-901: a round with a connected quorum waited for half of the servers without limit](bugs/hang-901-recovered-vote-waits-for-most-servers.md)
 - [hang-902: a holder that the polls reached through a relay counted as tunneled](bugs/hang-902-polled-holder-counts-as-tunneled.md)
+- [hang-903: a server in a crash loop keeps a round on thin links undecided](bugs/hang-903-crash-loop-outlasts-the-round.md)
 - [history-1, gateway-4: a new proposer closed the round without a running phone](bugs/history-1-new-proposer-omits-running-phone.md)
 - [history-2: a vector that got 409 was counted after a delayed request](bugs/history-2-refused-vector-counts-after-a-delayed-request.md)
 - [history-3: a second recovery named too late a round](bugs/history-3-second-recovery-names-too-late-a-round.md)

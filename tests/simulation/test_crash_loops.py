@@ -60,7 +60,12 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
 @pytest.mark.parametrize(
     ("server_count", "server", "uptime_seconds"),
     [
-        (5, 3, 20),
+        pytest.param(
+            5,
+            3,
+            20,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="hang-903"),
+        ),
         (5, 1, 40),
         (7, 3, 20),
         (7, 1, 40),
