@@ -14,3 +14,5 @@
 - **Cost:** 66 bytes at the end of the stored keyboard. A state without them is read as before.
 - **Tests:** `test_java_keyboard_that_skips_a_switch_spells_nothing` and `test_new_java_keyboard_gets_the_first_task_after_a_cancellation` in
   `tests/changes/test_reverted_tasks.py`; the two tests of spelling in `tests/learning/keyboard/test_task_checks.py`.
+
+The script with `setBacklog` now creates its network with `--expire-after-rounds 10`: under the new default of 3, its sleeping phones expire first.

@@ -18,3 +18,8 @@ The median is level, and so is the CPU time. But two of nine rounds took over 2 
 - [Mass faults](mass-faults.md). [Unknown means wait](unknown-means-wait.md) adds up to 16 s after an abort or a checkpoint that newly lists outbound-only voters as absent, and [the holder tunnel](holder-tunnel.md) up to 4 s after an abort.
 - A gateway's peak with [signed reads](signed-reads.md), which bypass the workers' cache.
 - Fleets with few servers, which [store more parity](tolerated-loss.md).
+
+## The record check
+
+After the last fixes but that of hang-902, a tester's recorder and checker ran six fault presets on new seeds (7401 to 7403), on `46f355ff`, none repeated.
+They had 241 rounds, 12 aborts, 4,995 acknowledgements, power losses, full disks and 5 recoveries, with Python and Java phones, and no violation.
