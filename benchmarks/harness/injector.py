@@ -212,11 +212,12 @@ class FaultInjector:
 
     def _compute_groups(self, keys: Collection[int]) -> list[int]:
         """Return an id for each peer. Two are equal if no partition of `keys` separates them."""
-        ids: dict[tuple[bool, ...], int] = {}
-        return [
-            ids.setdefault(tuple(peer in self._partitions[key] for key in keys), len(ids))
-            for peer in self._processes.peers
-        ]
+        peer_keys: defaultdict[int, tuple[int, ...]] = defaultdict(tuple)
+        for key in keys:
+            for peer in self._partitions[key]:
+                peer_keys[peer] += (key,)
+        ids: dict[tuple[int, ...], int] = {}
+        return [ids.setdefault(peer_keys[peer], len(ids)) for peer in self._processes.peers]
 
     async def _pause_peers(self, fault: Fault, peers: list[int]) -> None:
         key = next(self._keys)

@@ -7,8 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.harness.workload import (
+    ALL_PROBES,
     DAMAGE_ACTIONS,
+    FAST_LINK,
     Fault,
+    Link,
+    VoteGenerator,
+    Votes,
     Workload,
     compute_acceptor_quorum,
     compute_quorum,
@@ -19,6 +24,7 @@ from benchmarks.harness.workload import (
 )
 from benchmarks.votes import sampled
 from benchmarks.workloads import calm
+from benchmarks.workloads.ties import flip_labels_by_last_vote
 
 HALF, ALL = "half_acknowledged", "all_acknowledged"
 DOWNTIME_SECONDS = 45.0
@@ -330,27 +336,57 @@ def build_cell_leader_killed(peer_count: int, seed: int) -> Workload:
     return _kill_role(peer_count, seed, "kill_cell_leader")
 
 
+def _rotate_probes(generate_votes: VoteGenerator) -> VoteGenerator:
+    """Shift the probes by one in each round, so that nothing compresses against earlier labels."""
+
+    def generate_rotated_votes(round_number: int, peers: Sequence[int], probes: slice) -> Votes:
+        votes = generate_votes(round_number, peers, ALL_PROBES)
+        return np.roll(votes, round_number, axis=1)[:, probes]
+
+    return generate_rotated_votes
+
+
 def build_leaders_lost(
-    peer_count: int, seed: int, is_silent: bool = False, outbound_only_fraction: float = 0.6
+    peer_count: int,
+    seed: int,
+    is_silent: bool = False,
+    outbound_only_fraction: float = 0.6,
+    voting_seconds: float = 0.0,
+    has_large_votes: bool = False,
+    server_kbps: int = 0,
 ) -> Workload:
     """A quarter of the servers, with the proposer and three cell leaders, fail in a burst of votes.
 
     In round 3 the votes are in transit, and in round 5 half are acknowledged. Round 4 starts
-    once they have returned, and has no fault.
+    once they have returned, and has no fault. With `voting_seconds`, the servers submit at once
+    and the others uniformly within that window, and the last vote flips labels. With
+    `has_large_votes`, votes and labels have the size of round 1's in every round. `server_kbps`
+    gives the servers symmetric links of that rate.
     """
     outbound_only = draw_outbound_only(peer_count, seed, outbound_only_fraction)
     servers = [peer for peer in shuffle_peers(peer_count, seed) if not outbound_only[peer]]
     action, count = "partition" if is_silent else "kill", len(servers) // 4
+    offset = max(0.3, 0.8 * voting_seconds)
     faults = [
-        Fault(3, action, servers[:count], "start", 0.3, RECOVERY_SECONDS, leader_count=3),
+        Fault(3, action, servers[:count], "start", offset, RECOVERY_SECONDS, leader_count=3),
         Fault(5, action, servers[::-1][:count], HALF, 0, RECOVERY_SECONDS, leader_count=3),
     ]
-    return replace(
+
+    def generate_submit_times(round_number: int) -> NDArray[np.float64]:
+        times = np.random.default_rng([seed, 1, round_number]).random(peer_count) * outbound_only
+        return times * voting_seconds + 2 * RECOVERY_SECONDS * (round_number == 4)
+
+    workload = replace(
         calm.build_keyboard(peer_count, seed),
         round_count=5,
         outbound_only=outbound_only,
         faults=faults,
-        generate_submit_times=lambda number: np.full(
-            peer_count, 2 * RECOVERY_SECONDS * (number == 4)
-        ),
+        generate_submit_times=generate_submit_times,
     )
+    if has_large_votes:
+        workload = replace(workload, generate_votes=_rotate_probes(workload.generate_votes))
+    if server_kbps:
+        server_link = Link(server_kbps, server_kbps, FAST_LINK.delay_ms)
+        links = [link if outbound_only[i] else server_link for i, link in enumerate(workload.links)]
+        workload = replace(workload, links=links)
+    return flip_labels_by_last_vote(workload, seed) if voting_seconds else workload

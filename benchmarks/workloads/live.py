@@ -27,15 +27,22 @@ def build_live_fleet_control(
     voting_seconds: float = 25.0,
     loss_rate: float = 0.005,
     outbound_only_fraction: float = 0.6,
+    min_voting_seconds: float | None = None,
 ) -> Workload:
-    """`keyboard` with lognormal submit times, packet loss and NAT, but no faults."""
+    """`keyboard` with lognormal submit times, packet loss and NAT, but no faults.
+
+    With `min_voting_seconds`, every three rounds have windows of that length, of `voting_seconds`
+    and of their geometric mean, in an order that depends on `seed`.
+    """
     keyboard = calm.build_keyboard(peer_count, seed)
+    windows = np.geomspace(min_voting_seconds or voting_seconds, voting_seconds, 3)
+    np.random.default_rng([seed, 6]).shuffle(windows)
 
     def generate_submit_times(round_number: int) -> NDArray[np.float64]:
         generator = np.random.default_rng([seed, 1, round_number])
         times = generator.lognormal(np.log(MEDIAN_SUBMIT_FRACTION), 0.6, peer_count)
         times[times.argmax()] = 1
-        return np.minimum(times, 1) * voting_seconds
+        return np.minimum(times, 1) * windows[round_number % len(windows)]
 
     return replace(
         keyboard,
