@@ -8,7 +8,7 @@ import pytest
 from tallynet.tally.codec import MAXIMUM_CLASS_COUNT, VectorCodec
 from tallynet.tally.entropy import Stream, encode_streams
 from tallynet.tally.histogram import count_votes
-from tallynet.tally.packing import pack_bits, unpack_bits
+from tallynet.tally.packing import pack_parts, unpack_parts
 from tallynet.tally.vector import (
     ClassRangeError,
     DecodeError,
@@ -22,10 +22,13 @@ from tallynet.tally.vector import (
 @pytest.mark.parametrize("width", range(1, 26))
 def test_bit_packing_matches_integer_arithmetic(width: int) -> None:
     values = np.random.default_rng(width).integers(1 << width, size=37, dtype=np.int32)
-    expected = sum(value << index * width for index, value in enumerate(values.tolist()))
-    data = pack_bits(values, width)
-    assert data == expected.to_bytes((37 * width + 7) // 8, "little")
-    assert unpack_bits(data, 37, width).tolist() == values.tolist()
+    for boundaries in ([0, 37], [0, 0, 16, 17, 37]):
+        parts = pack_parts(values, boundaries, width)
+        for data, (start, stop) in zip(parts, pairwise(boundaries), strict=True):
+            items = enumerate(values[start:stop].tolist())
+            expected = sum(value << index * width for index, value in items)
+            assert data == expected.to_bytes(((stop - start) * width + 7) // 8, "little")
+        assert unpack_parts(parts, np.diff(boundaries).tolist(), width).tolist() == values.tolist()
 
 
 @pytest.mark.parametrize("slice_count", [1, 7])

@@ -25,11 +25,11 @@ from tallynet.tally.changes import (
     encode_changes,
     encode_ranked_changes,
 )
-from tallynet.tally.delta import decode_delta, encode_delta
+from tallynet.tally.delta import decode_delta, encode_delta, is_delta_longer
 from tallynet.tally.delta_counting import SliceBuffer
 from tallynet.tally.envelope import split_envelope
 from tallynet.tally.histogram import Tally
-from tallynet.tally.packing import compute_packed_size, pack_bits, unpack_bits
+from tallynet.tally.packing import compute_packed_size, pack_parts, unpack_parts
 from tallynet.tally.reference import ClassRanking
 from tallynet.tally.vector import (
     ABSTAIN,
@@ -127,13 +127,14 @@ class VectorCodec:
 
     def buffer_slices(self, buffer: SliceBuffer, slices: Sequence[bytes]) -> None:
         """Add a slice or envelope of each voter. If one is invalid, add none: raise DecodeError."""
-        row_count, messages, vectors = buffer.stop - buffer.start, [], []
+        row_count, messages, packed = buffer.stop - buffer.start, [], []
         for payload, _ in map(split_envelope, slices):
             if self._is_packed(payload, row_count, _Mode.DELTA):
-                vectors.append(self._unpack_part(payload, row_count))
+                packed.append(payload)
             else:
                 messages.append(payload[1:])
-        buffer.add_slices(messages, vectors)
+        vectors = self._unpack_parts(packed, [row_count] * len(packed))
+        buffer.add_slices(messages, vectors.reshape(len(packed), row_count))
 
     def encode_labels(self, labels: Vector, start: int = 0) -> bytes:
         """Return the payload of the probes `start` to `start` + `len(labels)` - 1."""
@@ -160,39 +161,46 @@ class VectorCodec:
         check_class_range(vector, self.class_count)
         boundaries = split_range(0, len(vector), part_count)
         if self._get_packed_size(-(-len(vector) // part_count)) <= _ALWAYS_PACKED_BYTES:
-            return [self._pack_part(vector[start:stop]) for start, stop in pairwise(boundaries)]
+            return self._pack_parts(vector, boundaries)
+        sizes = [self._get_packed_size(stop - start) for start, stop in pairwise(boundaries)]
         if mode is _Mode.DELTA:
+            if is_delta_longer(vector, labels, np.array(boundaries), self.ranking, sizes):
+                return self._pack_parts(vector, boundaries)
             order = self._sort_probes(labels, part_count)
             bodies = encode_delta(vector, labels, order, np.array(boundaries), self.ranking)
         elif mode is _Mode.RANKED_CHANGES:
             bodies = [encode_ranked_changes(vector, labels, self.ranking)]
         else:
             bodies = [encode_changes(vector, labels, self.class_count)]
-        mode_byte = bytes([mode])
-        return [
-            mode_byte + body
-            if len(body) < self._get_packed_size(stop - start)
-            else self._pack_part(vector[start:stop])
-            for body, (start, stop) in zip(bodies, pairwise(boundaries), strict=True)
-        ]
+        payloads = [bytes([mode]) + body for body in bodies]
+        if all(len(body) < size for body, size in zip(bodies, sizes, strict=True)):
+            return payloads
+        packed = self._pack_parts(vector, boundaries)
+        return [min(pair, key=len) for pair in zip(packed, payloads, strict=True)]
 
     def _decode_parts(self, payloads: Sequence[bytes], labels: Vector) -> Vector:
-        vector, boundaries = labels.copy(), split_range(0, len(labels), len(payloads))
-        messages, ranges = [], []
+        messages, ranges, packed, packed_ranges = [], [], [], []
+        boundaries = split_range(0, len(labels), len(payloads))
         for payload, (start, stop) in zip(payloads, pairwise(boundaries), strict=True):
             if self._is_packed(payload, stop - start, _Mode.DELTA):
-                vector[start:stop] = self._unpack_part(payload, stop - start)
+                packed.append(payload)
+                packed_ranges.append((start, stop))
             else:
                 messages.append(payload[1:])
                 ranges.append((start, stop))
-        if messages:
-            lengths = np.array([stop - start for start, stop in ranges])
-            delta = decode_delta(messages, compute_boundaries(lengths), self.ranking)
-            order = self._sort_probes(labels, len(payloads))
-            if len(messages) < len(payloads):
-                order = np.concatenate([order[start:stop] for start, stop in ranges])
-            vector[order.compress(delta.is_abstention)] = ABSTAIN
-            vector[order.take(delta.miss_indices)] = delta.miss_classes
+        values = self._unpack_parts(packed, [stop - start for start, stop in packed_ranges])
+        if not messages:
+            return values
+        vector = labels.copy()
+        for start, stop in packed_ranges:
+            vector[start:stop], values = values[: stop - start], values[stop - start :]
+        lengths = np.array([stop - start for start, stop in ranges])
+        delta = decode_delta(messages, compute_boundaries(lengths), self.ranking)
+        order = self._sort_probes(labels, len(payloads))
+        if len(messages) < len(payloads):
+            order = np.concatenate([order[start:stop] for start, stop in ranges])
+        vector[order.compress(delta.is_abstention)] = ABSTAIN
+        vector[order.take(delta.miss_indices)] = delta.miss_classes
         return vector
 
     def _sort_probes(self, labels: Vector, part_count: int) -> IntegerArray:
@@ -212,13 +220,17 @@ class VectorCodec:
     def _get_packed_size(self, count: int) -> int:
         return compute_packed_size(count, self._packed_width)
 
-    def _pack_part(self, part: Vector) -> bytes:
-        return bytes([_Mode.PACKED]) + pack_bits(part - ABSTAIN, self._packed_width)
+    def _pack_parts(self, vector: Vector, boundaries: Sequence[int]) -> list[bytes]:
+        bodies = pack_parts(vector - ABSTAIN, boundaries, self._packed_width)
+        return [bytes([_Mode.PACKED]) + body for body in bodies]
 
-    def _unpack_part(self, payload: bytes, count: int) -> Vector:
-        values = unpack_bits(payload[1:], count, self._packed_width)
+    def _unpack_parts(self, payloads: Sequence[bytes], counts: Sequence[int]) -> Vector:
+        if not payloads:
+            return np.zeros(0, np.int32)
+        values = unpack_parts([payload[1:] for payload in payloads], counts, self._packed_width)
         check_limit(values, self.class_count - ABSTAIN)
-        return values + ABSTAIN
+        values += ABSTAIN
+        return values
 
     def _check_length(self, vector: Vector) -> None:
         if len(vector) != self.probe_count:

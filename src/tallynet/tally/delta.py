@@ -14,11 +14,12 @@ journal/decisions/codec.md has the gain of each.
 """
 
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
-from tallynet.tally.dictionary import decode_ranks, encode_ranks
+from tallynet.tally.dictionary import bound_rank_bits, decode_ranks, encode_ranks
 from tallynet.tally.entropy import Stream, decode_streams, encode_streams
 from tallynet.tally.reference import ClassRanking
 from tallynet.tally.runs import decode_flags, encode_runs, find_runs, group_indices
@@ -30,11 +31,14 @@ from tallynet.tally.vector import (
     Vector,
     compute_boundaries,
     compute_lengths,
+    find_run_boundaries,
 )
 
 _STREAM_COUNT = 8
 # Rarer repeats are coincidences of frequent classes, whose ranks are shorter than a run.
 _MINIMUM_REPEAT_PERCENT = 10
+# With fewer misses the bound rarely decides, and is not computed. This affects speed only.
+_MINIMUM_BOUNDED_MISS_PERCENT = 80
 
 
 class Delta(NamedTuple):
@@ -57,6 +61,30 @@ def encode_delta(
     return encode_streams(
         _build_streams(_compute_delta(vector, labels, order), boundaries, ranking)
     )
+
+
+def is_delta_longer(
+    vector: Vector,
+    labels: Vector,
+    boundaries: IntegerArray,
+    ranking: ClassRanking,
+    sizes: Sequence[int],
+) -> bool:
+    """Return True only if no message of `encode_delta` would be shorter than its one of `sizes`.
+
+    It bounds the ranks of the misses alone, which decides it for an incompressible vector.
+    """
+    is_miss = (vector != labels) & (vector != ABSTAIN)
+    if 100 * np.count_nonzero(is_miss) < _MINIMUM_BOUNDED_MISS_PERCENT * len(vector):
+        return False
+    miss_indices = is_miss.nonzero()[0]
+    ranks = Stream(ranking.get_ranks(vector[is_miss]), miss_indices.searchsorted(boundaries))
+    for start, stop in pairwise(miss_boundaries := ranks.boundaries.tolist()):
+        ranks.values[start:stop].sort()
+    runs = find_run_boundaries(ranks.values, miss_boundaries)
+    if _are_repeats_coded(len(miss_indices) - (len(runs) - 1), len(miss_indices)):
+        return False  # in some order of the probes, misses would have no rank
+    return bool((bound_rank_bits(ranks, runs, ranking) >= 8 * np.array(sizes)).all())
 
 
 def decode_delta(
@@ -111,6 +139,10 @@ def _find_repeats(misses: Vector, boundaries: IntegerArray) -> Flags:
     is_repeat = np.empty(len(misses) + 1, np.bool_)  # with an element for the last boundary
     np.equal(misses[1:], misses[:-1], out=is_repeat[1:-1])
     is_repeat[boundaries] = False
-    if 100 * np.count_nonzero(is_repeat) < _MINIMUM_REPEAT_PERCENT * len(misses):
+    if not _are_repeats_coded(int(np.count_nonzero(is_repeat)), len(misses)):
         is_repeat.fill(False)
     return is_repeat[:-1]
+
+
+def _are_repeats_coded(repeat_count: int, miss_count: int) -> bool:
+    return 100 * repeat_count >= _MINIMUM_REPEAT_PERCENT * miss_count

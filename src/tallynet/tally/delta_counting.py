@@ -43,8 +43,8 @@ class SliceBuffer:
         self._match_counts = np.zeros(len(labels), np.int32)  # in `_order`
         self._key_arrays: list[Integers] = []
 
-    def add_slices(self, messages: Sequence[bytes], vectors: Sequence[Vector]) -> None:
-        """Add the bodies of delta slices, and plain ones. After a DecodeError, none is added."""
+    def add_slices(self, messages: Sequence[bytes], matrix: Vector) -> None:
+        """Add the bodies of delta slices and the rows of `matrix`, or none after a DecodeError."""
         row_count, key_arrays = len(self._labels), []
         match_counts = self._match_counts + len(messages)
         byte_count, probe_count = sum(map(len, messages)), len(messages) * row_count
@@ -61,12 +61,11 @@ class SliceBuffer:
             match_counts -= changes.sum(0, np.min_scalar_type(last - first))
             key_arrays.append(np.tile(self._sorted_row_keys, last - first).take(indices))
             key_arrays[-1] += classes.view(np.uint32)
-        if vectors:
-            matrix = np.array(vectors, np.int32)
+        if len(matrix):
             key_arrays.append((self._row_keys[:-1] + matrix.view(np.uint32))[matrix != ABSTAIN])
         self._match_counts = match_counts
         self._key_arrays += key_arrays
-        self.voter_count += len(messages) + len(vectors)
+        self.voter_count += len(messages) + len(matrix)
         self.key_count += sum(map(len, key_arrays))
 
     def take_tally(self) -> Tally:

@@ -7,9 +7,15 @@
 
 import numpy as np
 
-from tallynet.tally.entropy import Stream, accumulate_gaps, compute_bit_lengths, compute_gaps
+from tallynet.tally.entropy import (
+    Stream,
+    accumulate_gaps,
+    compute_bit_lengths,
+    compute_gaps,
+    count_stream_bits,
+)
 from tallynet.tally.reference import ClassRanking, sort_indices
-from tallynet.tally.vector import Integers, compute_lengths, find_run_boundaries
+from tallynet.tally.vector import IntegerArray, Integers, compute_lengths, find_run_boundaries
 
 _TIER_COUNT = 32
 # With fewer ranks in the mean part, a dictionary saves about 1% of the bytes, and is not built.
@@ -41,6 +47,24 @@ def encode_ranks(ranks: Stream, ranking: ClassRanking) -> tuple[Stream, Stream]:
     indices = np.empty_like(order)
     indices[order] = distinct_indices.repeat(counts)
     return Stream(compute_gaps(keys, boundaries, 0), boundaries), Stream(indices, ranks.boundaries)
+
+
+def bound_rank_bits(ranks: Stream, runs: IntegerArray, ranking: ClassRanking) -> IntegerArray:
+    """Return a lower bound of the bits that each part has in the streams of `encode_ranks`.
+
+    The `ranks` of each part are sorted, and `runs` are the boundaries of the equal ones.
+    A rank that occurs more than once counts as 0, the shortest integer.
+    """
+    distinct_ranks, counts = ranks.values.take(runs[:-1]), compute_lengths(runs)
+    if ranking.ranked_count:  # a single rank has no entry, so its index is at least the rank
+        indices = (distinct_ranks * (counts == 1)).repeat(counts)
+        return count_stream_bits(Stream(indices, ranks.boundaries))
+    # Each rank has an entry, and so its own index. Leaving tier 0 only widens the others' gaps.
+    boundaries = runs.searchsorted(ranks.boundaries)
+    gaps = compute_gaps(distinct_ranks, boundaries, 0) * (counts == 1)
+    indices = np.arange(len(counts)) - boundaries[:-1].repeat(compute_lengths(boundaries))
+    streams = (Stream(gaps, boundaries), Stream(indices, boundaries))
+    return count_stream_bits(streams[0]) + count_stream_bits(streams[1])
 
 
 def decode_ranks(dictionary: Stream, indices: Stream, rank_count: int) -> Integers:

@@ -111,6 +111,20 @@ def decode_streams(messages: Sequence[bytes], stream_count: int) -> list[Stream]
     return [Stream(values[a:b], row) for (a, b), row in zip(ranges, boundaries, strict=True)]
 
 
+def count_stream_bits(stream: Stream) -> IntegerArray:
+    """Return the bits of the prefixes and suffixes of each message, with the best parameter.
+
+    No further integer, and no higher value, lowers the result.
+    """
+    counts = _count_bit_lengths(
+        compute_bit_lengths(stream.values), compute_lengths(stream.boundaries)
+    )
+    parameters = np.arange(counts.shape[1])
+    widths = np.maximum(2 * parameters[:, None] - parameters, parameters + 1)
+    bit_counts: IntegerArray = (counts @ widths).min(axis=1)
+    return bit_counts
+
+
 class _Section:
     """The layout of the prefixes or the suffixes of a batch, given the width of each field."""
 
@@ -152,14 +166,19 @@ def _split_integers(
 
 def _select_parameters(bit_lengths: Integers, lengths: IntegerArray) -> IntegerArray:
     """Return the lowest parameter that minimizes the size of each segment."""
-    bin_count = int(bit_lengths.max(initial=0)) + 2
-    bins = np.arange(0, len(lengths) * bin_count, bin_count).repeat(lengths)
-    bins += bit_lengths
-    totals = np.bincount(bins, minlength=len(lengths) * bin_count).reshape(-1, bin_count).cumsum(1)
+    totals = _count_bit_lengths(bit_lengths, lengths).cumsum(1)
     # Raising k by 1 adds a bit for each bit length up to k, and saves one for each above k + 1.
     parameters: IntegerArray = (totals[:, :-1] + totals[:, 1:] >= lengths[:, None]).argmax(axis=1)
     np.minimum(parameters, 2**_PARAMETER_WIDTH - 1, out=parameters)
     return parameters
+
+
+def _count_bit_lengths(bit_lengths: Integers, lengths: IntegerArray) -> IntegerArray:
+    """Return a histogram, [segment, bit length], whose last column is empty."""
+    bin_count = int(bit_lengths.max(initial=0)) + 2
+    bins = np.arange(0, len(lengths) * bin_count, bin_count).repeat(lengths)
+    bins += bit_lengths
+    return np.bincount(bins, minlength=len(lengths) * bin_count).reshape(-1, bin_count)
 
 
 def _compute_header_offsets(count_widths: Integers, stream_count: int) -> IntegerArray:

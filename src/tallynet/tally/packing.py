@@ -1,5 +1,8 @@
 """Bit fields, bitmaps and LEB128. Bit i of a byte string is bit i % 8 of its byte i // 8."""
 
+from collections.abc import Sequence
+from itertools import pairwise
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -9,6 +12,7 @@ from tallynet.tally.vector import DecodeError, Flags, IntegerArray, Integers
 MAXIMUM_FIELD_WIDTH = 48
 _UNITS_PER_WORD = 4
 _MAXIMUM_VARINT_BITS = 49
+_GROUP_LENGTH = 8  # so many packed values end at a byte boundary
 
 
 def write_fields(offsets: Integers, values: IntegerArray, size: int) -> NDArray[np.uint8]:
@@ -58,25 +62,46 @@ def compute_packed_size(count: int, width: int) -> int:
     return (count * width + 7) // 8
 
 
-def pack_bits(values: NDArray[np.int32], width: int) -> bytes:
-    """Return non-negative `values` of at most `width` bits; `width` is 1 to 25.
+def pack_parts(values: NDArray[np.int32], boundaries: Sequence[int], width: int) -> list[bytes]:
+    """Return each part of the non-negative `values` of at most `width` bits; `width` is 1 to 25.
 
-    Value i starts at bit i * `width` of the result, read as one little-endian integer.
+    Value i of a part starts at bit i * `width`. The parts should have similar lengths.
     """
-    bits = np.unpackbits(values.astype("<u4").view(np.uint8), bitorder="little")
-    return np.packbits(bits.reshape(-1, 32)[:, :width], bitorder="little").tobytes()
+    counts = [stop - start for start, stop in pairwise(boundaries)]
+    group_count = -(-max(counts) // _GROUP_LENGTH)  # of each part
+    rows = np.zeros((len(counts), group_count * _GROUP_LENGTH), np.uint32)
+    for row, start, count in zip(rows, boundaries, counts, strict=False):
+        row[:count] = values[start : start + count]
+    columns = rows.reshape(-1, _GROUP_LENGTH).T
+    words = np.zeros((columns.shape[1], width // 8 + 1), "<u8")
+    for index, column in enumerate(columns):
+        word_index, shift = divmod(index * width, 64)
+        words[:, word_index] |= np.left_shift(column, shift, dtype=np.uint64)
+        if shift + width > 64:
+            words[:, word_index + 1] |= column >> (64 - shift)
+    data = np.ndarray(len(words), f"V{width}", words, strides=words.strides[:1]).tobytes()
+    starts = (index * group_count * width for index in range(len(counts)))
+    return [
+        data[start : start + compute_packed_size(count, width)]
+        for start, count in zip(starts, counts, strict=True)
+    ]
 
 
-def unpack_bits(data: bytes, count: int, width: int) -> NDArray[np.int32]:
-    """Invert `pack_bits`."""
-    expected_size = compute_packed_size(count, width)
-    if len(data) != expected_size:
-        raise DecodeError(f"packed data has {len(data)} bytes; expected {expected_size}")
-    # One unaligned 32-bit word starts at every byte.
-    words: NDArray[np.int32] = np.ndarray(len(data), "<i4", data + bytes(3), strides=(1,))
-    offsets = np.arange(0, count * width, width, dtype=np.int32)
-    values: NDArray[np.int32] = (words.take(offsets >> 3) >> (offsets & 7)) & ((1 << width) - 1)
-    return values
+def unpack_parts(parts: Sequence[bytes], counts: Sequence[int], width: int) -> NDArray[np.int32]:
+    """Invert `pack_parts`. Return the values of all parts, of which part i has `counts[i]`."""
+    for part, count in zip(parts, counts, strict=True):
+        if len(part) != (expected_size := compute_packed_size(count, width)):
+            raise DecodeError(f"packed data has {len(part)} bytes; expected {expected_size}")
+    group_count = -(-max(counts) // _GROUP_LENGTH)  # of each part
+    # One unaligned 32-bit word starts at the first byte of each value.
+    data = b"".join([*(part.ljust(group_count * width, b"\0") for part in parts), bytes(width + 3)])
+    groups = np.empty((len(parts) * group_count, _GROUP_LENGTH), np.int32)
+    for index, column in enumerate(groups.T):
+        offset, shift = divmod(index * width, 8)
+        np.right_shift(np.ndarray(len(column), "<i4", data, offset, (width,)), shift, out=column)
+    groups &= (1 << width) - 1
+    rows = groups.reshape(len(parts), group_count * _GROUP_LENGTH)
+    return np.concatenate([row[:count] for row, count in zip(rows, counts, strict=True)])
 
 
 def pack_varints(values: list[int]) -> bytes:
