@@ -32,6 +32,9 @@ class ScriptedConnection:
     def read_tcp_state(self):
         return TcpState(timeout_count=4 * (self.script[self.check_count - 1] == "!"))
 
+    def check_progress(self):
+        pass
+
     def extend_timeouts(self, is_extended):
         pass
 

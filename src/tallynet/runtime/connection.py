@@ -12,6 +12,7 @@ has processed every frame.
 """
 
 import asyncio
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple, NoReturn, Protocol, cast
@@ -36,15 +37,20 @@ from tallynet.runtime.noise_ik import Initiator, Responder
 from tallynet.runtime.sockets import (
     TcpState,
     count_kernel_bytes,
+    count_unread_bytes,
     disable_keepalive,
     enable_keepalive,
     is_closing,
     read_tcp_state,
+    set_low_water_mark,
     set_user_timeout,
 )
 from tallynet.runtime.tasks import start_background_task
 
 MAX_HANDSHAKE_RECORD_BYTES = 4_096
+# If more of a record is missing, the kernel collects it: each segment would wake the peer.
+SEGMENT_BYTES = 1_460
+MAX_LOW_WATER_BYTES = 32_768  # for a higher mark, Linux can resize the buffer and its window
 
 
 @dataclass(slots=True)
@@ -125,7 +131,9 @@ class Connection(asyncio.Protocol):
         self._delivered_bytes = 0  # as of the last count
         self._is_timeout_extended = False
         self._in_transit = FramesInTransit()
-        self._progress_bytes = 0
+        self._low_water_bytes = 1
+        # Of an incomplete frame: the time and the received bytes of the last check of progress.
+        self._progress: tuple[float, int] | None = None
         self._remote_preamble = b""
         self._has_remote_closed = False
         self._has_ended = False
@@ -175,7 +183,20 @@ class Connection(asyncio.Protocol):
         if not self.is_connected:
             return TransferState(written_bytes=1)  # the SYN
         sent = (self._written_bytes, self._count_delivered_bytes())
-        return TransferState(*sent, self._received_bytes, self._has_partial_frame())
+        return TransferState(*sent, self._count_received_bytes(), self._has_partial_frame())
+
+    def check_progress(self) -> None:
+        """End the connection if a frame arrives too slowly. Repeat it while one is incomplete."""
+        limits, now = self._owner.limits, time.monotonic()
+        if not self._has_partial_frame():
+            return
+        if self._progress is None:
+            self._progress = (now, self._count_received_bytes())
+        elif now >= self._progress[0] + limits.frame_progress_seconds:
+            byte_count = self._count_received_bytes()
+            if byte_count < self._progress[1] + limits.frame_progress_bytes:
+                self._reject_connection(WireError("a frame is arriving too slowly"))
+            self._progress = (now, byte_count)
 
     def extend_timeouts(self, is_extended: bool) -> None:
         was_extended, self._is_timeout_extended = self._is_timeout_extended, is_extended
@@ -227,7 +248,6 @@ class Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._owner.counters.received_bytes += len(data)
-        self._progress_bytes += len(data)
         self._received_bytes += len(data)
         if self._buffer:
             data = self._buffer + data
@@ -235,10 +255,10 @@ class Connection(asyncio.Protocol):
             self._buffer = self._consume_records(data)
         except WireError as error:
             self._reject_connection(error)
+        if self._buffer or self._low_water_bytes > 1:
+            self._update_low_water_mark()
         if self._has_partial_frame():
             self._owner.handle_partial_read(self)
-            if self._timer is None:
-                self._start_progress_timer()
 
     def eof_received(self) -> None:
         self.has_received_eof = True
@@ -325,8 +345,7 @@ class Connection(asyncio.Protocol):
         assert self._cipher is not None
         frame = self._cipher.decrypt_record(message)
         if frame:
-            if self._timer is not None and not self.is_closing:
-                self._cancel_timer()
+            self._progress = None
             self._owner.handle_frame(self, frame)
         elif frame is None:
             self._owner.handle_partial_frame(self)
@@ -366,16 +385,18 @@ class Connection(asyncio.Protocol):
             return False
         return bool(self._buffer or self._cipher.count_incomplete_frame_bytes())
 
-    def _start_progress_timer(self) -> None:
-        self._progress_bytes = 0
-        delay = self._owner.limits.frame_progress_seconds
-        self._timer = self._loop.call_later(delay, self._check_progress)
+    def _count_received_bytes(self) -> int:
+        unread_bytes = count_unread_bytes(self._stream) if self._low_water_bytes > 1 else 0
+        return self._received_bytes + unread_bytes
 
-    def _check_progress(self) -> None:
-        if self._progress_bytes >= self._owner.limits.frame_progress_bytes:
-            self._start_progress_timer()
-        else:
-            self._reject_connection(WireError("a frame is arriving too slowly"))
+    def _update_low_water_mark(self) -> None:
+        buffer, missing_bytes = self._buffer, 0
+        if len(buffer) >= LENGTH_BYTES and self._max_record_bytes == MAX_RECORD_BYTES:
+            missing_bytes = LENGTH_BYTES + int.from_bytes(buffer[:LENGTH_BYTES]) - len(buffer)
+        byte_count = min(missing_bytes, MAX_LOW_WATER_BYTES) if missing_bytes > SEGMENT_BYTES else 1
+        if byte_count != self._low_water_bytes:
+            self._low_water_bytes = byte_count
+            set_low_water_mark(self._stream, byte_count)
 
     def _start_timeout(self, timeout_seconds: float, phase: str) -> None:
         self._cancel_timer()

@@ -58,10 +58,27 @@ def read_tcp_state(stream: asyncio.BaseTransport) -> TcpState:
 
 def count_kernel_bytes(stream: asyncio.BaseTransport) -> int:
     """Return the bytes that the kernel has not sent or had acknowledged; 0 where it cannot tell."""
-    if sys.platform not in _LINUX_PLATFORMS or is_closing(stream):
+    return _read_queue_size(stream, termios.TIOCOUTQ)
+
+
+def count_unread_bytes(stream: asyncio.BaseTransport) -> int:
+    """Return the received bytes that are still in the kernel; 0 where it cannot tell."""
+    return _read_queue_size(stream, termios.FIONREAD)
+
+
+def set_low_water_mark(stream: asyncio.BaseTransport, byte_count: int) -> None:
+    """Have `stream` read only once `byte_count` bytes have arrived, or the connection has ended."""
+    if sys.platform in _LINUX_PLATFORMS and not is_closing(stream):
+        tcp_socket = stream.get_extra_info("socket")
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+
+
+def _read_queue_size(stream: asyncio.BaseTransport, request: int) -> int:
+    if sys.platform not in _LINUX_PLATFORMS or stream.is_closing():
         return 0
-    result = fcntl.ioctl(stream.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
-    return int.from_bytes(result, sys.byteorder)
+    if (descriptor := stream.get_extra_info("socket").fileno()) < 0:  # see `is_closing`
+        return 0
+    return int.from_bytes(fcntl.ioctl(descriptor, request, bytes(4)), sys.byteorder)
 
 
 def bind_source(tcp_socket: socket.socket, address: str) -> None:

@@ -124,6 +124,8 @@ class TransferMonitor:
             transfer.state = state
             if state.is_receiving or state.delivered_bytes < state.written_bytes:
                 self._transfers[connection] = transfer
+            if state.is_receiving:
+                connection.check_progress()
         backlogs = [transfer.outbound for transfer in transfers.values()]
         backlog_count = sum(bool(item.seconds) and not item.is_interrupted for item in backlogs)
         self._congestion_seconds -= CHECK_INTERVAL_SECONDS
