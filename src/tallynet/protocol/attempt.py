@@ -263,7 +263,7 @@ class Attempt:
             services.heartbeats.list_recipients,
         )
         self._requester = FreshnessRequester(services, cell, router, self._proposer)
-        self.redundancy_check = RedundancyCheck(services, self._proposer)
+        self.redundancy_check = RedundancyCheck(services, self._proposer, lambda: self.is_voting)
         self.decision_path = DecisionPath(
             services,
             cell,

@@ -1,6 +1,7 @@
 """Finds the first round that lacks full redundancy because of this peer's part in the attempt."""
 
 import math
+from collections.abc import Callable
 from functools import cached_property
 
 from tallynet.consensus.quorum import AcceptorStatus
@@ -14,7 +15,10 @@ from tallynet.protocol.roles.proposer.proposer import Proposer
 
 
 class RedundancyCheck:
-    def __init__(self, services: PeerServices, proposer: Proposer) -> None:
+    def __init__(
+        self, services: PeerServices, proposer: Proposer, is_voting: Callable[[], bool]
+    ) -> None:
+        self._is_voting = is_voting
         self._index = services.environment.identity.index
         self._clock = services.environment.clock
         self._timing = services.environment.identity.timing
@@ -56,12 +60,15 @@ class RedundancyCheck:
         return self._is_required or is_only_holder or has_too_few_keepers(self._history)
 
     def _check_unused_servers(self) -> bool:
-        """Only the root of the heartbeats can tell how many of the absent servers have returned."""
+        """Only the root of the heartbeats can tell how many of the absent servers have returned.
+
+        A round without votes is not urgent, and a later checkpoint could coincide with its votes.
+        """
         if (now := self._clock.now) >= self._heartbeat_check_time:
             self._heartbeat_check_time = now + self._timing.retry_delay_seconds
             running = self._heartbeats.find_reachable_peers()
             self._has_unused_servers = bool(find_unused_servers(self._epoch.layout, running))
-        return self._has_unused_servers and not self._is_round_urgent()
+        return self._has_unused_servers and not self._is_round_urgent(self._is_voting())
 
     def _needs_own_renewal(self, may_yield: bool) -> bool:
         """Return whether this is one of `ReturnedServers`.
@@ -76,9 +83,10 @@ class RedundancyCheck:
             self._repair.is_renewal_due and not (may_yield and self._is_round_urgent())
         )
 
-    def _is_round_urgent(self) -> bool:
+    def _is_round_urgent(self, may_have_votes: bool = True) -> bool:
         heal_end_time = self._detector.heal_time + self._timing.demand_lease_seconds
-        return not (self._clock.check_deadline(heal_end_time) and self._repair.check_renewal_gate())
+        is_healing = may_have_votes and not self._clock.check_deadline(heal_end_time)
+        return is_healing or not self._repair.check_renewal_gate()
 
     def _has_unstored_recovery(self) -> bool:
         """Return whether an acknowledged vote of a released cell may be in no stored sum."""
