@@ -59,18 +59,7 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
 
 @pytest.mark.parametrize(
     ("server_count", "server", "uptime_seconds"),
-    [
-        pytest.param(
-            5,
-            3,
-            20,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="hang-903"),
-        ),
-        (5, 1, 40),
-        (7, 3, 20),
-        (7, 1, 40),
-        (3, 2, 15),
-    ],
+    [(5, 3, 20), (5, 3, 21), (5, 1, 40), (7, 3, 20), (7, 1, 40), (3, 2, 15)],
 )
 def test_round_outlasts_a_long_recovery(server_count, server, uptime_seconds):
     peer_count, phones = (22, range(7, 21)) if server_count == 7 else (20, range(5, 17))

@@ -5,7 +5,7 @@ are pinged in parallel, so that their timeouts do not add up.
 """
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from tallynet.protocol.environment.peer_monitor import PeerMonitor
 
@@ -13,6 +13,8 @@ from tallynet.protocol.environment.peer_monitor import PeerMonitor
 LOOKAHEAD_COUNT = 3
 # If the fleet has no quorum, every proposer is blocked, and each one that is asked polls all peers.
 MAX_BACKUP_PROPOSER_COUNT = 2
+# Three resets within this many job timeouts are a crash loop. A slower one lets most jobs finish.
+CRASH_LOOP_TIMEOUT_COUNT = 2
 
 
 class FailureDetector(PeerMonitor):
@@ -78,6 +80,17 @@ class FailureDetector(PeerMonitor):
         iterator = iter(candidates)
         preferred = [*itertools.islice(iterator, 1), *([] if current is None else [current])]
         return self.select_peer(itertools.chain(preferred, iterator), wait_start)
+
+    def defer_crashing_peers(self, candidates: Iterable[int]) -> Iterator[int]:
+        """Yield those last whose connections keep failing: each restart discards their work."""
+        start_time = self._clock.now - CRASH_LOOP_TIMEOUT_COUNT * self._timing.job_timeout_seconds
+        crashing_peers = []
+        for peer in candidates:
+            if self._table.get_record(peer).reset_times[0] > start_time:
+                crashing_peers.append(peer)
+            else:
+                yield peer
+        yield from crashing_peers
 
     def record_blocked_proposer(self, peer: int) -> None:
         self._table.ensure_record(peer).refusal_time = self._clock.now

@@ -98,6 +98,7 @@ class PeerHealth:
     return_time: float = -math.inf  # when a message last ended a suspicion
     failure_time: float = -math.inf  # when a failed connection last confirmed a suspicion
     disconnection: Disconnection | None = None
+    reset_times: tuple[float, ...] = (-math.inf,) * 3  # of the last disconnections by a failure
     ping_time: float = -math.inf  # of the last one that this peer has sent it
     sample_time: float | None = None  # of the request whose reply is a round-trip sample
     outage_time: float = -math.inf  # the start of the last outage in which it was pinged
@@ -161,4 +162,6 @@ class HealthTable:
         if record.heard_time > -math.inf and (last is None or record.heard_time >= last.time):
             is_timeout = event not in (HealthEvent.RESET, HealthEvent.REFUSAL)
             record.disconnection = Disconnection(now, is_timeout, state is EXITED)
+            if not is_timeout:
+                record.reset_times = (*record.reset_times[1:], now)
         return True

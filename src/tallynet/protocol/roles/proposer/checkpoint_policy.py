@@ -125,9 +125,11 @@ class CheckpointPolicy:
     def _find_cause(self, fleet: FleetState) -> Mark | None:
         supervisor = self._supervisor
         is_early = self._epoch.height - self._epoch.round_height < MAX_EARLY_RENEWAL_HEIGHT_COUNT
-        is_ending = supervisor.is_ending and not supervisor.awaits_storage
-        if self._prover.is_renewing and not (is_ending and (supervisor.is_closing or not is_early)):
+        # A renewal would also void the receipts of a sum for which the `Final` is waiting.
+        is_deferred = supervisor.is_ending and (supervisor.is_closing or not is_early)
+        if self._prover.is_renewing and not is_deferred:
             return Mark.CHECKPOINT_FOR_RENEWAL
+        is_ending = supervisor.is_ending and not supervisor.awaits_storage
         if is_ending or supervisor.has_all_announcements:
             return None
         # An abort may have left them out for their partial links, which would cause the next one.

@@ -17,6 +17,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.placement.task_graph import TaskKind
 from tallynet.protocol.records.batch import Batch
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.ledger import Ledger
 from tallynet.protocol.services.tallying.stored_sums import PendingTally, StoredSums
 from tallynet.protocol.services.tallying.work_queue import WorkGroup, WorkGroupFactory
@@ -74,6 +75,9 @@ class LedgerSums:
         self._own_keys: set[_Key] = set()  # the parts of which this peer is the first executor
         self._unfinished_keys: list[_Key] = []  # those of them that lack a batch
         self._cleanup_time = self._report_time = -math.inf
+        # A server that keeps losing its disk would fetch its inputs again after each start.
+        delay = self._timing.job_timeout_seconds if history.height == BOOTSTRAP_HEIGHT else 0
+        self._start_time = self._clock.now + delay
 
     def demand_tally(
         self, ledger: Ledger, start: int, stop: int, unreachable: PeerSet
@@ -119,7 +123,8 @@ class LedgerSums:
         self._unfinished_keys = [
             key
             for key in self._unfinished_keys
-            if isinstance(self.demand_tally(ledger, key.start, key.stop, NO_PEERS), PendingTally)
+            if self._clock.now < self._start_time
+            or isinstance(self.demand_tally(ledger, key.start, key.stop, NO_PEERS), PendingTally)
         ]
         if self._unfinished_keys:
             self._clock.schedule_tick()

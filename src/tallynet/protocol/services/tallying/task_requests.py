@@ -49,7 +49,8 @@ class InputRequester:
             request, current = job.requests[edge], job.executors.get(key)
             if current is not None and current in request.answered:
                 current = None
-            candidates = self._plan.iterate_executors(edge.task)
+            executors = self._plan.iterate_executors(edge.task)
+            candidates = self._detector.defer_crashing_peers(executors)
             # The consumer has already passed over the earlier executors, which both tasks share.
             if job.kind is TaskKind.LABEL and self._store.allows_hedges:
                 candidates = itertools.chain([self._index], candidates)
