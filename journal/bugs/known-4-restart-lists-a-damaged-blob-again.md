@@ -1,7 +1,9 @@
-# known-4: a restart lists a damaged blob again (open)
+# known-4: a restart lists a damaged blob again
 
 - **Found by:** the reviewer of the durability fixes, a model, by reading. A test of the storage shows it; it was not run on real processes.
 - **Symptom:** A peer finds a damaged blob file, and restarts before it has fetched it again. The file counts as stored, so by reading `first_missing_round` is null until a read or the periodic check reaches it. No read returns the damaged bytes.
-- **Cause:** `BlobFiles.read_row` removes the name only from its index in memory, and a start lists the directory.
-- **Considered:** Deleting the file in `read_row` would race with the writer's thread, which may just have replaced it, and would destroy a file after one bad read. The deletion must go through the writer, after a second read. That was not built.
-- **Test:** `test_damaged_blob_stays_unlisted_after_a_restart` in `tests/runtime/test_blob_files.py` is expected to fail.
+- **Cause:** `BlobFiles.read_row` removed the name only from its index in memory, and a start lists the directory.
+- **Fix:** A failed read leaves an empty marker file. A start reads each marked blob, and lists it only if it is intact. So a marker that outlives the repair costs one read, and 0.3.0 ignores it.
+- **Rejected:** Deleting the file would race with the writer's thread, which may just have replaced it, and would destroy a file after one bad read.
+- **Limit:** On a full or read-only disk the marker cannot be written. Such a peer can store nothing else either.
+- **Test:** `test_damaged_blob_stays_unlisted_after_a_restart` in `tests/runtime/test_blob_files.py`.

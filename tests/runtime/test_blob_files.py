@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from tallynet.protocol.interface import Key, Table, WriteBatch
-from tallynet.runtime.blob_files import BLOB_DIRECTORY_NAME
+from tallynet.runtime.blob_files import BLOB_DIRECTORY_NAME, find_damaged_blob
 from tests.runtime.databases import open_database, write_batch
 from tests.runtime.support import run_async
 
@@ -120,7 +120,6 @@ async def test_blob_is_listed_again_once_its_read_error_has_passed(tmp_path, mon
         assert storage.read_row(LATER) == ROWS[LATER]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-4: damage is only in memory")
 @run_async
 async def test_damaged_blob_stays_unlisted_after_a_restart(tmp_path):
     await store_rows(tmp_path)
@@ -130,3 +129,8 @@ async def test_damaged_blob_stays_unlisted_after_a_restart(tmp_path):
         storage.read_row(FIRST)
     with open_database(tmp_path) as storage:
         assert storage.list_names(Table.BLOB, 1) == [b"b"]
+    assert find_damaged_blob(tmp_path) == path.relative_to(tmp_path)
+
+    await store_rows(tmp_path)
+    with open_database(tmp_path) as storage:
+        assert storage.read_row(FIRST) == ROWS[FIRST]

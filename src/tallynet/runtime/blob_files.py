@@ -2,6 +2,7 @@
 
 They are outside the database because they are most of a server's data. A start reads only their
 names, and a damaged one costs nothing else. A file is a little-endian CRC-32 and the value.
+A failed read leaves the empty file `NAME.damaged`, so that a start checks that blob too.
 """
 
 import contextlib
@@ -14,12 +15,18 @@ from pathlib import Path
 
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.runtime.database import compute_checksum
-from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, write_new_file
+from tallynet.runtime.files import (
+    PRIVATE_DIRECTORY_MODE,
+    create_file,
+    sync_directory,
+    write_new_file,
+)
 from tallynet.runtime.logs import log_warning
 
 BLOB_DIRECTORY_NAME = "blobs"
 _CHECKSUM_BYTES = 4
 PARTIAL_NAME = "partial"  # of the file that is being written
+_MARKER_SUFFIX = ".damaged"
 _ROUND_PATTERN, _NAME_PATTERN = re.compile("[1-9][0-9]*"), re.compile("(?:[0-9a-f]{2})+")
 _TRANSIENT_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # any other is damage
 _TIMESTAMP_RESOLUTION_NS = 2 * 10**9  # changes within it can leave a directory's ctime as it is
@@ -35,7 +42,9 @@ class BlobFiles:
         self._versions: dict[int, tuple[int, int]] = {}  # by round: its inode and ctime, as listed
         (self._path / PARTIAL_NAME).unlink(missing_ok=True)  # its sum may be erased since
         for round_number in self.list_rounds():
-            self._names[round_number] = self._list_files(round_number)
+            self._names[round_number] = self.list_files(round_number)
+            for name in self.list_files(round_number, _MARKER_SUFFIX):
+                self.read_row(Key(Table.BLOB, round_number, name))
 
     def list_names(self, round_number: int) -> list[bytes]:
         return list(self._names.get(round_number, ()))
@@ -56,6 +65,9 @@ class BlobFiles:
             return value
         log_warning("blob_damaged", path=str(self.get_path(key)))
         self._names[key.number].remove(key.name)
+        with contextlib.suppress(OSError):  # the disk may be full, or the directory deleted
+            create_file(path := self._get_marker_path(key), b"")
+            sync_directory(path.parent)
         return None
 
     def discard_missing_names(self) -> bool:
@@ -105,6 +117,7 @@ class BlobFiles:
         """It syncs nothing: a file that a crash brings back is deleted again."""
         for key in batch.deletions:
             self.get_path(key).unlink(missing_ok=True)
+            self._get_marker_path(key).unlink(missing_ok=True)
         if (first_round := batch.truncations.get(Table.BLOB)) is not None:
             for round_number in self.list_rounds():
                 if round_number < first_round:
@@ -128,16 +141,18 @@ class BlobFiles:
             if (version := (status.st_ino, status.st_ctime_ns)) == self._versions.get(round_number):
                 return set()
             is_settled = time.time_ns() > status.st_ctime_ns + _TIMESTAMP_RESOLUTION_NS
-            missing = names - self._list_files(round_number)
+            missing = names - self.list_files(round_number)
         except OSError as error:
             return set() if error.errno in _TRANSIENT_ERRORS else set(names)
         if is_settled:
             self._versions[round_number] = version
         return missing
 
-    def _list_files(self, round_number: int) -> set[bytes]:
-        names = filter(_NAME_PATTERN.fullmatch, os.listdir(self._path / str(round_number)))
-        return set(map(bytes.fromhex, names))
+    def list_files(self, round_number: int, suffix: str = "") -> set[bytes]:
+        """Unlike `list_names`, it includes the damaged ones."""
+        entries = os.listdir(self._path / str(round_number))
+        names = (entry.removesuffix(suffix) for entry in entries if entry.endswith(suffix))
+        return set(map(bytes.fromhex, filter(_NAME_PATTERN.fullmatch, names)))
 
     def list_rounds(self) -> list[int]:
         with contextlib.suppress(FileNotFoundError):
@@ -147,12 +162,15 @@ class BlobFiles:
     def get_path(self, key: Key) -> Path:
         return self._path / str(key.number) / key.name.hex()
 
+    def _get_marker_path(self, key: Key) -> Path:
+        return self.get_path(key).with_suffix(_MARKER_SUFFIX)
+
 
 def find_damaged_blob(state_path: Path) -> Path | None:
     """Return the first file that does not match its checksum, relative to `state_path`."""
     files = BlobFiles(state_path)
     for round_number in sorted(files.list_rounds()):
-        for name in sorted(files.list_names(round_number)):
+        for name in sorted(files.list_files(round_number)):
             key = Key(Table.BLOB, round_number, name)
             if _decode_file(key, (path := files.get_path(key)).read_bytes()) is None:
                 return path.relative_to(state_path)
