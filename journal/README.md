@@ -94,6 +94,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Measuring uplinks](decisions/link-rates.md)
 - [How a phone learns of replaced rounds when the lists themselves are restored](decisions/list-lineage.md)
 - [Maintenance that loses nothing](decisions/maintenance.md) (superseded by [Blobs, their keepers, and the erasure of votes](decisions/blobs.md))
+- [Where the time goes in a silent dropout and a heal](decisions/mass-fault-tables.md)
 - [Mass dropouts and heals at 1,000 peers](decisions/mass-faults.md)
 - [The measurements of release 0.1.0](decisions/measurements-0.1.0.md)
 - [Measurements of 0.2.0 and its fixes](decisions/measurements-0.2.0.md)
