@@ -68,6 +68,7 @@ class Processes:
         self.has_failed = False  # whether a process has exited by itself
         self.retry_delay_factor = 2.0
         self._recorder = recorder
+        self._initial_niceness = os.nice(0)  # the harness lowers its own niceness later
 
     async def start_peers(self, peers: Collection[int]) -> None:
         """Return once the API of each peer accepts connections, or its process has ended."""
@@ -97,7 +98,8 @@ class Processes:
             setpgroup=0,
             setsigdef=[signal.SIGPIPE],
         )
-        os.setpriority(os.PRIO_PROCESS, process.pid, min(19, os.nice(0) + PEER_NICENESS))
+        niceness = max(self._initial_niceness, os.nice(0) + PEER_NICENESS)
+        os.setpriority(os.PRIO_PROCESS, process.pid, min(19, niceness))
         process.start_count += 1
         process.is_killed = False
         if process.pause_count:

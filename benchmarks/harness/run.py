@@ -24,13 +24,15 @@ from benchmarks.harness.driver import Driver, Schedule
 from benchmarks.harness.emulator import EmulatedNetwork, enter_network_namespace
 from benchmarks.harness.figures import parse_parameter
 from benchmarks.harness.history import Run, load_history
-from benchmarks.harness.processes import PEER_NICENESS, Processes
+from benchmarks.harness.processes import Processes
 from benchmarks.harness.recorder import Host, Recorder, save_host
 from benchmarks.harness.sleeping.driver import FleetDriver
 from benchmarks.harness.workload import PARTITION_ACTIONS, Workload
 from benchmarks.workloads import WORKLOADS
 
 DEFAULT_EXECUTABLE = str(Path(sys.executable).with_name("tallynet"))
+# At -10, the clients' thread gets a quarter of a core that 30 runnable peers share with it.
+CLIENT_NICENESS = -20
 
 DriverFactory = Callable[..., Driver]
 
@@ -128,7 +130,7 @@ def record_history(
         network = None if options.hosts else stack.enter_context(EmulatedNetwork(workload.links))
         stack.callback(processes.kill_all)
         with contextlib.suppress(PermissionError):
-            os.nice(-PEER_NICENESS)
+            os.setpriority(os.PRIO_PROCESS, 0, CLIENT_NICENESS)
         try:
             asyncio.run(run_driver(network))
         finally:
