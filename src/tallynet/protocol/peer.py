@@ -124,8 +124,7 @@ class Peer:
             return history.height
 
         def is_server(peer: int) -> bool:
-            members = history.epoch.registry.members
-            return peer in members and members[peer].is_dialable
+            return peer in history.epoch.registry.servers
 
         def estimate_queue_seconds(peer: int) -> float:
             return estimate_fragment_seconds(history.epoch.settings, history.epoch.layout, peer)
@@ -485,8 +484,9 @@ class Peer:
         if (batch := self._disk.take_batch()) is not None:
             self._write_time = self._clock.now
         effects = self._outbox.take_effects(batch, self._clock.deadline)
-        messages = self._tunnel.route_replies(effects.messages)
-        effects.messages = [(peer, self.tag_message(item)) for peer, item in messages]
+        if effects.messages:
+            messages = self._tunnel.route_replies(effects.messages)
+            effects.messages = [(peer, self.tag_message(item)) for peer, item in messages]
         return effects
 
     def call_after_sync(self, callback: Callable[[], None]) -> None:

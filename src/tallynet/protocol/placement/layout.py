@@ -10,7 +10,7 @@ The layout uses link hints and old reachability, so it can be wrong; that costs 
 import bisect
 import itertools
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache
 
 import numpy as np
@@ -77,6 +77,8 @@ class Cell:
     slow_holders: frozenset[int]  # at high-bandwidth indices, for lack of faster peers
     other_servers: tuple[int, ...]  # those of `other_voters` that accept connections
     demoted: PeerSet = NO_PEERS  # see `Decision.demoted`
+    # The last result of `iterate_leaders`, by rotation. Several roles read it in every check.
+    _leaders: dict[int, tuple[int, ...]] = field(default_factory=dict, init=False, repr=False)
 
     @property
     def has_phones(self) -> bool:
@@ -101,9 +103,13 @@ class Cell:
         )
 
     def iterate_leaders(self, height: int) -> Iterator[int]:
-        is_exchangeable = len(self.holders) > 1
-        leaders = self._iterate_planned_leaders(height)
-        return demote_first(leaders, self.demoted) if is_exchangeable else leaders
+        if (leaders := self._leaders.get(rotation := height // HEIGHTS_PER_ROTATION)) is None:
+            planned = self._iterate_planned_leaders(height)
+            is_exchangeable = len(self.holders) > 1
+            leaders = tuple(demote_first(planned, self.demoted) if is_exchangeable else planned)
+            self._leaders.clear()
+            self._leaders[rotation] = leaders
+        return iter(leaders)
 
     def _iterate_planned_leaders(self, height: int) -> Iterator[int]:
         """Yield every peer: two high-bandwidth holders, then further ones and the others in turn.

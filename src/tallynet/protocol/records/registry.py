@@ -16,6 +16,9 @@ from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.protocol.versions import VERSION_8
 from tallynet.voter_protocol.fields import PUBLIC_KEY_BYTES
 
+# The peers of a cell, and the others that one peer watches or dials. A member takes 250 bytes.
+CACHED_MEMBER_COUNT = 256
+
 
 def _read_no_member(index: int) -> Member:
     raise KeyError(index)
@@ -37,16 +40,19 @@ NO_PHONES = Phones()
 
 class _Members(Mapping[int, Member]):
     def __init__(self, table: MemberTable, phones: Phones, indices: PeerSet) -> None:
-        self._table = table
+        self._decode_member = lru_cache(maxsize=CACHED_MEMBER_COUNT)(table.__getitem__)
         self._phones = phones
         self._indices = indices
         self._count = len(indices)
+        self._has_phones = bool(phones.enrolled or phones.expired)
 
     def __getitem__(self, index: int) -> Member:
+        if not self._has_phones:  # the table then has exactly `_indices`
+            return self._decode_member(index)
         if index not in self:
             raise KeyError(index)
         is_enrolled = index in self._phones.enrolled
-        return self._phones.read_member(index) if is_enrolled else self._table[index]
+        return self._phones.read_member(index) if is_enrolled else self._decode_member(index)
 
     def __contains__(self, index: Any) -> bool:
         return index >= 0 and index in self._indices

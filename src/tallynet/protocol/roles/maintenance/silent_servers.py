@@ -77,9 +77,10 @@ class SilentServers:
             for peer in servers
             if peer != self._index and not self._detector.was_heard_since(peer, start_time)
         )
+        if is_voting and now < self._ping_time + timing.max_retry_delay_seconds:
+            return
         _, peers = self._get_dependent_round()
-        is_paced = is_voting and now < self._ping_time + timing.max_retry_delay_seconds
-        if self._demand_time < start_time or is_paced:
+        if self._demand_time < start_time:
             return
         self._ping_time = now
         pinged = sorted(peers, key=self._detector.get_ping_time)[:MAX_PINGED_COUNT]
