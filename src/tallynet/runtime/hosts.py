@@ -5,6 +5,7 @@ import errno
 import ipaddress
 import socket
 from collections.abc import Iterable
+from functools import lru_cache
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member
@@ -14,6 +15,7 @@ _SAMPLED_MEMBER_COUNT = 8
 IpAddress = ipaddress.IPv4Address | ipaddress.IPv6Address
 
 
+@lru_cache(maxsize=256)  # each dial asks for its source and its destination
 def parse_address(host: str) -> IpAddress | None:
     """Return None for a name. An IPv4-mapped IPv6 address is returned as the IPv4 address."""
     try:

@@ -32,6 +32,8 @@ from tallynet.runtime.version_notice import notify_servers
 
 # The default soft limit, 256 on macOS and 1,024 on Linux, is below the transport's bounds.
 FILE_DESCRIPTOR_COUNT = 8_192
+# The collector's first threshold. The driver collects after each round, which allocates fewer.
+YOUNG_OBJECT_COUNT = 5_000
 
 
 # It serves the directory until it is cancelled, like `serve_until_cancelled`.
@@ -50,6 +52,7 @@ def serve_peer(
     raise_descriptor_limit(FILE_DESCRIPTOR_COUNT)
     raise_malloc_thresholds()
     gc.freeze()  # modules and the genesis live until the end; collections need not traverse them
+    gc.set_threshold(YOUNG_OBJECT_COUNT)
     with lock_peer_directory(path):
         try:
             uvloop.run(_serve_until_signal(select_service(directory), directory))
