@@ -13,6 +13,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Who may send what, and what a read may return](decisions/authorization.md)
 - [Keeping folds and repairs out of the round's way](decisions/background-work.md)
 - [The baseline](decisions/baseline.md)
+- [Large votes in a burst](decisions/batched-large-votes.md)
 - [Blobs, their keepers, and the erasure of votes](decisions/blobs.md)
 - [Work that grew with the votes](decisions/bounded-work.md)
 - [The bridge: which parameters to merge, and how](decisions/bridge.md)

@@ -87,12 +87,11 @@ class WarmUp:
         if leader == index:
             peers.append(next(self._router.iterate_candidates(1, self._cell.index)))
         if peers[1] == index:  # it disperses; of two peers that do, the lower index connects
+            delegates = self._disperser.get_delegates()
             peers += [
                 holder
                 for holder in self._cell.holders
-                if holder > index
-                or holder in self._disperser.delegates
-                or index not in self._cell.rule.members
+                if holder > index or holder in delegates or index not in self._cell.rule.members
             ]
         peers += self._standby_parents
         peers += epoch.graph.list_consuming_peers(index, epoch.height)

@@ -30,8 +30,11 @@ from tallynet.protocol.placement.placement import (
     has_low_bandwidth,
 )
 
-# Above this mean size, one more copy of a vote costs more than batching its fragments saves.
+# Up to this mean size, the fragments of a vote are *small*: each takes less than one packet.
 MAX_BATCHED_SLICE_BYTES = 1_000
+# A connection sends only this much at once. TCP paces the rest of a longer fragment by itself.
+INITIAL_WINDOW_BYTES = 14_600
+MAX_SHARED_SLICE_BYTES = INITIAL_WINDOW_BYTES // 2  # larger fragments each fill a message
 # The budget for second copies of slices. Larger votes keep the links busy without them.
 MAX_REPLICATED_VOTE_BYTES = 48_000
 # A delegate keeps 4 bytes a probe of each voter's last vote, so their number is limited.
@@ -47,6 +50,7 @@ class _Assignment:
     original: Mapping[int, int]  # for the peers that were reachable at the last rebalance
     cell: Cell | None = None
     current: Mapping[int, int] = field(default_factory=dict)  # for `cell`
+    large: dict[bool, Mapping[int, int]] = field(default_factory=dict)  # the same, by `is_shared`
 
 
 # The last one by placement and cell index. A placement of 40,000 peers takes 0.9 MB, so the cache
@@ -55,7 +59,12 @@ _assignments = WeakKeyDictionary[Placement, dict[int, _Assignment]]()
 
 
 def is_worth_batching(slices: Sequence[bytes]) -> bool:
-    return sum(map(len, slices)) <= MAX_BATCHED_SLICE_BYTES * len(slices)
+    return compute_slice_bytes(slices) <= MAX_BATCHED_SLICE_BYTES
+
+
+def compute_slice_bytes(slices: Sequence[bytes]) -> int:
+    """Return the mean size, by which `get_delegates` classifies a vote."""
+    return -(-sum(map(len, slices)) // len(slices))
 
 
 def needs_delegate(member: Member, cell: Cell) -> bool:
@@ -87,8 +96,10 @@ def estimate_fragment_seconds(settings: Settings, layout: Layout, peer: int) -> 
     return estimate_upload_seconds(member, vote_bytes // layout.slice_count)
 
 
-def get_delegates(layout: Layout, cell: Cell, height: int) -> Mapping[int, int]:
-    """Return the first delegate of each voter that has one.
+def get_delegates(
+    layout: Layout, cell: Cell, height: int, slice_bytes: int = 0
+) -> Mapping[int, int]:
+    """Return the first delegate of each voter that has one, for a vote with such slices.
 
     The assignment lasts as long as the placement and its leaders, and so do the connections.
     """
@@ -98,14 +109,20 @@ def get_delegates(layout: Layout, cell: Cell, height: int) -> Mapping[int, int]:
         entry = _Assignment(height, assign_delegates(layout.placement, cell.index, height))
         by_cell[cell.index] = entry
     if entry.cell is not cell:
-        entry.cell = cell
+        entry.cell, entry.large = cell, {}
         entry.current = _replace_delegates(entry.original, layout.placement, cell, height)
-    return entry.current
+    if slice_bytes <= MAX_BATCHED_SLICE_BYTES:
+        return entry.current
+    if (is_shared := slice_bytes <= MAX_SHARED_SLICE_BYTES) not in entry.large:
+        entry.large[is_shared] = _assign_large_votes(layout, cell, entry.current, is_shared)
+    return entry.large[is_shared]
 
 
-def iterate_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> Iterator[int]:
+def iterate_delegates(
+    layout: Layout, cell: Cell, height: int, voter: int, slice_bytes: int = 0
+) -> Iterator[int]:
     """Yield the holders in the order in which `voter` tries them as its delegate."""
-    if (first := get_delegates(layout, cell, height).get(voter)) is not None:
+    if (first := get_delegates(layout, cell, height, slice_bytes).get(voter)) is not None:
         yield first
     others = (holder for holder in cell.iterate_holders(voter) if holder != first)
     get_rate = layout.placement.get_rate
@@ -187,6 +204,50 @@ def _replace_delegates(
     return replaced
 
 
+def _assign_large_votes(
+    layout: Layout, cell: Cell, delegates: Mapping[int, int], is_shared: bool
+) -> Mapping[int, int]:
+    """A thin or outbound-only voter keeps its delegate of `delegates`.
+
+    If `is_shared`, each other one gets the delegate that sends least for its rate, labels included.
+    It gets none if that would delay the cell. Sizes are in votes, and times in votes per kbit/s.
+    """
+    members, get_rate = layout.placement.registry.members, layout.placement.get_rate
+    assigned = {
+        voter: delegate
+        for voter, delegate in delegates.items()
+        if has_low_bandwidth(members[voter]) or needs_delegate(members[voter], cell)
+    }
+    if not is_shared or layout.placement.version < 3:
+        return assigned
+    expansion, counts = len(cell.holders) / cell.slice_count, Counter(assigned.values())
+    peers = set(delegates.values()) - delegates.keys()
+    heap = [
+        ((expansion * (counts[peer] + 2) + _count_children(layout, peer)) / get_rate(peer), peer)
+        for peer in peers
+    ]
+    heapq.heapify(heap)
+    voters = sorted(
+        (get_rate(v), v) for v in cell.holders + cell.other_voters if v in layout.reachable
+    )
+    for rate, voter in voters:
+        # The slowest voter's upload, or this one's own dispersal, would take that much longer.
+        max_time = max(1 / voters[0][0], expansion / rate) - 1 / rate
+        while heap and voter not in assigned and voter not in peers:
+            load, peer = heapq.heappop(heap)
+            time = expansion / get_rate(peer)
+            if 2 * rate <= get_rate(peer) and (counts[peer] + 2) * time <= max_time:
+                assigned[voter] = peer
+                counts[peer] += 1
+                heapq.heappush(heap, (load + time, peer))
+    return assigned
+
+
+def _count_children(layout: Layout, peer: int) -> int:
+    node = layout.get_node(peer)
+    return 0 if node is None else len(layout.tree.get_child_nodes(node))
+
+
 def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapping[int, int]:
     """Give each voter, slowest first, the holder that would finish sending its votes first.
 
@@ -204,14 +265,17 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
     ]
     busy_peers = (cell.get_first_leader(height), proposer)
     holders = _exclude_busy_peers(placement, cell, busy_peers)[::-1]
-    # (seconds per unit of vote size if it takes one more vote, position, votes including its own)
+    # (seconds per unit of vote size if it takes one more vote, thin voters, position, all votes).
+    # The round waits for the thin voters, so they are spread.
     counts = [1 + is_relay[cell.holders.index(holder)] for holder in holders]
-    heap = [((count + 1) / get_rate(holders[i]), i, count) for i, count in enumerate(counts)]
+    heap = [((count + 1) / get_rate(holders[i]), 0, i, count) for i, count in enumerate(counts)]
     heapq.heapify(heap)
     delegates: dict[int, int] = {}
     for voter in reversed(cell.holders + cell.other_voters):
-        duration, position, vote_count = heap[0]
+        duration, thin_count, position, vote_count = heap[0]
         if needs_delegate(members[voter], cell) or duration <= 1 / get_rate(voter):
             delegates[voter] = holder = holders[position]
-            heapq.heapreplace(heap, ((vote_count + 2) / get_rate(holder), position, vote_count + 1))
+            thin_count += placement.version >= 3 and has_low_bandwidth(members[voter])
+            duration = (vote_count + 2) / get_rate(holder)
+            heapq.heapreplace(heap, (duration, thin_count, position, vote_count + 1))
     return delegates

@@ -19,6 +19,8 @@ from tallynet.protocol.messages.dispersal import (
     UploadRequest,
 )
 from tallynet.protocol.placement.delegation import (
+    INITIAL_WINDOW_BYTES,
+    compute_slice_bytes,
     is_replicated,
     is_worth_batching,
     iterate_delegates,
@@ -28,12 +30,10 @@ from tallynet.protocol.placement.delegation import (
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.placement import (
     estimate_upload_seconds,
-    has_low_bandwidth,
 )
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.roles.voter.late_delegates import LateDelegates
 from tallynet.protocol.services.dispersal.disperser import Disperser
-from tallynet.protocol.services.dispersal.fragment_sender import INITIAL_WINDOW_BYTES
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
@@ -85,6 +85,7 @@ class Uploader:
         # After a failed delegate: the leader, which reaches each holder that its admission needs.
         self._fallback: int | None = None
         self._upload_count = 0
+        self._slice_bytes = 0  # the mean of the vote
         self._cut_off_time: float | None = None  # when it turned to itself, for lack of any holder
         self._awaited_holders: list[int] = []  # of the fragments that a leader has last missed
         self._upload_time = self._clock.now
@@ -102,7 +103,7 @@ class Uploader:
     def ensure_upload(self, vote_id: VoteId, slices: list[bytes], vector: Vector | None) -> None:
         """Upload the vote, unless a reachable delegate has it. Repeat the call on every tick."""
         # Another upload costs another dispersal, so only a small vote is hedged, and not often.
-        is_small = is_worth_batching(slices)
+        is_small, self._slice_bytes = is_worth_batching(slices), compute_slice_bytes(slices)
         is_hedged = self._upload_count <= MAX_HEDGED_UPLOAD_COUNT and is_replicated(
             max(map(len, slices)), len(slices)
         )
@@ -292,7 +293,9 @@ class Uploader:
         if self._fallback is not None:
             yield self._fallback
         yield from (peer for peer in self._pair if peer not in self._failed_delegates)
-        candidates = iterate_delegates(self._layout, self._cell, self._height, self._index)
+        candidates = iterate_delegates(
+            self._layout, self._cell, self._height, self._index, self._slice_bytes
+        )
         delegates = (peer for peer in candidates if peer not in self._failed_delegates)
         if needs_delegate(self._member, self._cell) or self._index in self._failed_delegates:
             if self._upload_count and not is_small:  # a slow holder needs seconds for its fragments
@@ -300,9 +303,7 @@ class Uploader:
                 nearest = itertools.islice(delegates, SUBSTITUTE_CHOICE_COUNT)
                 yield from sorted(nearest, key=lambda peer: -get_rate(peer).bit_length())
             yield from delegates
-        elif (is_small or has_low_bandwidth(self._member)) and (
-            self._index in self._disperser.delegates
-        ):
+        elif self._index in self._disperser.get_delegates(self._slice_bytes):
             yield from itertools.islice(delegates, 2)
         elif is_small and self._is_voting_ending():
             # Fast holders have no capacity for every vote, but the round waits for the last ones.

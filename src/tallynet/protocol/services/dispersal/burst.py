@@ -23,12 +23,13 @@ class Burst:
         self._arrival_times: deque[float] = deque(maxlen=count)
         self._remaining_count = voter_count  # repeated fragments cannot extend it for ever
         self._window_end_time = math.inf
-        self.end_time = math.inf  # finite once a vote of the cell has been seen
+        self.start_time = self.end_time = math.inf  # finite once a vote of the cell has been seen
 
     def record_votes(self, vote_count: int) -> None:
         """Fragments of `vote_count` votes have arrived. With 0, only the voting has begun."""
         now, times = self._clock.now, self._arrival_times
         if self.end_time == math.inf:
+            self.start_time = now
             self.end_time = self._window_end_time = now + self._window_seconds
         if now < self.end_time and self._remaining_count > 0:
             self._remaining_count -= vote_count

@@ -14,7 +14,7 @@ over in the same way. That lowers the highest upload; see journal/decisions/disp
 
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -47,6 +47,7 @@ from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.dispersal.burst import Burst
 from tallynet.protocol.services.dispersal.fragment_sender import Dispersal, FragmentSender
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
+from tallynet.protocol.services.dispersal.vote_batch import VoteBatch
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
 
@@ -114,25 +115,18 @@ class Disperser:
         self._phone_dispersals: deque[Dispersal] = deque()  # oldest first
         self._absent = NO_PEERS  # according to the cell's leader
         self.burst = Burst(environment, len(cell.holders) + len(cell.other_voters))
-        self._batch: list[Dispersal] = []  # not queued yet
+        self._batch = VoteBatch(environment, epoch, self.burst, self.get_delegates)
         self._sender = FragmentSender(environment, detector, epoch)
         self._takeovers: list[_Takeover] = []
         self._dispersed_by: set[tuple[int, int]] = set()  # (sender, voter) of the fragments here
 
-    @cached_property
-    def delegates(self) -> Mapping[int, int]:
+    def get_delegates(self, slice_bytes: int = 0) -> Mapping[int, int]:
         """After a rebalance they take milliseconds, for which the last labels must not wait."""
-        return get_delegates(self._epoch.layout, self._cell, self._epoch.height)
-
-    @cached_property
-    def _expected_voters(self) -> set[int]:
-        index, reachable = self._index, self._epoch.layout.reachable - self._epoch.ledger.voters
-        voters = (v for v in (index, *self.delegates) if self.delegates.get(v, v) == index)
-        return {voter for voter in voters if voter in reachable}
+        return get_delegates(self._epoch.layout, self._cell, self._epoch.height, slice_bytes)
 
     @property
     def is_idle(self) -> bool:
-        return not self._batch and self._sender.is_idle
+        return not self._batch.dispersals and self._sender.is_idle
 
     @property
     def voters(self) -> list[int]:
@@ -149,11 +143,8 @@ class Disperser:
         """Their votes are dispersed already, so a batch does not wait for them."""
         self.burst.record_votes(len(fragments))
         self._dispersed_by.update((sender, fragment.voter) for fragment in fragments)
-        if self._expected_voters:
-            self._expected_voters.difference_update(fragment.voter for fragment in fragments)
-            if self._batch and not self._expected_voters:
-                self._queue_batch()
-                self.check_timeouts()
+        if self._batch.record_votes([fragment.voter for fragment in fragments]):
+            self.check_timeouts()
 
     def disperse_vote(
         self,
@@ -173,15 +164,13 @@ class Disperser:
         dispersal = self._dispersals[voter] = Dispersal(
             voter, vote_id, fragments, is_late=split is not None
         )
-        self._expected_voters.discard(voter)
+        self._batch.record_votes([voter])
         if split is not None:
             self._start_split(dispersal, split)
         elif vector is not None and (helper := self._select_helper(dispersal)) is not None:
             self._offload_vote(dispersal, vector, helper)
         else:
-            self._batch.append(dispersal)
-            if not (self._expected_voters and is_worth_batching(slices)):
-                self._queue_batch()
+            self._batch.add_vote(dispersal, slices)
         if is_deferred:
             self._clock.schedule_check(self._clock.now)
         else:
@@ -288,7 +277,7 @@ class Disperser:
                 raise RemoteProtocolError(
                     f"fragment_index {fragment_index} or holder {holder} is not in the cell"
                 )
-            is_settled = dispersal not in self._batch and all(
+            is_settled = dispersal not in self._batch.dispersals and all(
                 dispersal.sent_times.get((fragment_index, peer), settled_time) <= settled_time
                 for peer in (holder, holders[fragment_index])
             )
@@ -305,19 +294,14 @@ class Disperser:
         self.check_timeouts()
 
     def check_timeouts(self) -> None:
-        if self._batch and self._clock.check_deadline(self.burst.end_time):
-            self._queue_batch()
+        for dispersal in self._batch.take_due_votes():
+            self._queue_fragments(dispersal, range(len(self._cell.holders)))
         if self._takeovers:
             self._check_takeovers()
         self._sender.check_timeouts()
 
     def _is_queued(self, dispersal: Dispersal) -> bool:
-        return bool(dispersal.queued_count) or dispersal in self._batch
-
-    def _queue_batch(self) -> None:
-        batch, self._batch = self._batch, []
-        for dispersal in batch:
-            self._queue_fragments(dispersal, range(len(self._cell.holders)))
+        return bool(dispersal.queued_count) or dispersal in self._batch.dispersals
 
     def _start_split(self, dispersal: Dispersal, split: DispersalSplit) -> None:
         """Send the partner's own fragment first: it shows that this peer sends its share."""

@@ -10,7 +10,11 @@ from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
-from tallynet.protocol.placement.delegation import PACKET_OVERHEAD_BYTES, is_worth_batching
+from tallynet.protocol.placement.delegation import (
+    INITIAL_WINDOW_BYTES,
+    PACKET_OVERHEAD_BYTES,
+    is_worth_batching,
+)
 from tallynet.protocol.placement.placement import LOW_BANDWIDTH_KBPS, MAX_KBPS, has_low_bandwidth
 from tallynet.protocol.records.cell_log import VoteId
 
@@ -26,8 +30,6 @@ SHORT_BURST_SECONDS = 0.05
 # The fraction of the rate for messages. The rest is for the headers of further segments, and for
 # the acknowledgements and receipts of the fragments that arrive meanwhile.
 UPLINK_FRACTION = 0.88
-# A connection sends only this much at once. TCP paces the rest of a longer fragment by itself.
-INITIAL_WINDOW_BYTES = 14_600
 # The queue for a holder grows with the voters. A message ends with the fragment that reaches this.
 MAX_MESSAGE_BYTES = 2**20
 
