@@ -281,3 +281,27 @@ def test_peer_that_is_too_recent_for_a_ping_gets_it_one_interval_after_its_last_
     parts.detector.ping_peers([1])
 
     assert (parts.take_messages(), run_ticks(parts, TICK_SECONDS, watched=[1])) == ([], [1])
+
+
+@pytest.mark.parametrize("is_own_link_lost", [False, True])
+def test_stalled_connections_show_an_outage_before_any_timeout(parts, is_own_link_lost):
+    stalled = SERVERS if is_own_link_lost else range(1, 13)
+    parts.detector.is_stalled = stalled.__contains__
+    parts.detector.survey_peers(SERVERS)
+    run_pings(parts, 0.75, {peer: 0.1 for peer in SERVERS if peer not in stalled})
+
+    assert list(parts.detector.missing) == ([] if is_own_link_lost else list(stalled))
+
+
+def test_report_during_an_outage_leaves_out_no_voter_before_its_own_ping_timeout(parts):
+    detector = parts.detector
+    detector.handle_connection_failure(2)
+    detector.record_message(2)  # outside an outage, its return would refute the report
+    parts.begin_check(parts.clock.now + 0.5)
+    detector.handle_message(1, Pong(1, outage_seconds=15))
+    detector.adopt_suspicions(PeerSet.from_indices([2, 3]))
+    run_ticks(parts, parts.timing.ping_timeout_seconds - TICK_SECONDS, watched=[2, 3])
+    assert list(detector.missing) == [2, 3]
+
+    run_ticks(parts, 2 * TICK_SECONDS, watched=[2, 3])
+    assert (list(detector.missing), list(detector.suspected)) == ([], [2, 3])

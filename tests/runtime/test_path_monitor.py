@@ -148,6 +148,20 @@ async def test_peer_without_a_monitor_redials_when_it_sends_on_a_stalled_connect
 
 @needs_linux
 @run_async
+async def test_connection_is_stalled_only_while_tcp_retransmits():
+    network = create_network(3)
+    receiver = await start_endpoint(network, 0)
+    sender = await start_endpoint(network, 1, unacknowledged_timeout_seconds=1_000)
+    await exchange_frame(sender, receiver)
+    break_connections(receiver)
+    assert not sender.transport.is_stalled(0) and not sender.transport.is_stalled(2)
+
+    sender.transport.send_frame(0, b"x")
+    await wait_until(lambda: sender.transport.is_stalled(0))
+
+
+@needs_linux
+@run_async
 async def test_server_closes_the_idle_connection_of_a_phone_that_has_vanished():
     network = create_network(3, outbound_only=[1, 2])
     server = await start_endpoint(

@@ -1,20 +1,56 @@
 """From a silent mass loss until every cell has closed, the waits of all roles overlap."""
 
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.messages.dispersal import (
+    CellView,
+)
+from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
+from tallynet.protocol.placement import delegation
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
+    admit_votes,
+    get_status,
     list_checkpoints,
+    record_messages,
     run_round,
     start_network,
+    submit_votes,
 )
 
 PEER_COUNT = 48
+LOST_COUNT = 14
+HEIGHT = 2
+THIN_VOTER = 0
+
+
+@pytest.fixture
+def large_votes(monkeypatch):
+    """Treat every vote like one that is too large for standbys and hedges."""
+    monkeypatch.setattr(delegation, "MAX_REPLICATED_VOTE_BYTES", 0)
+
+
+def start_cell(**settings):
+    """Return the simulation, its only cell, and its holders in the order in which they lead."""
+    members = [build_member(i, 256 if i == THIN_VOTER else 1_000) for i in range(PEER_COUNT)]
+    simulation = start_network(members, FIXED_RATES, **settings)
+    (cell,) = simulation.chain.epoch.layout.cells
+    proposer = get_status(simulation, 0).proposer
+    leaders = [p for p in cell.iterate_leaders(HEIGHT) if p in cell.holders and p != proposer]
+    return simulation, cell, leaders
+
+
+def get_peer(simulation, index):
+    return simulation.nodes[index].process.peer
 
 
 def test_servers_that_return_to_an_idle_round_get_their_roles_without_the_wait_after_a_heal():
     simulation = start_network(PEER_COUNT, FIXED_RATES, holders_per_cell=16)
-    cut = simulation.cut_off_peers(range(14))
-    run_round(simulation, range(14, PEER_COUNT))
+    cut = simulation.cut_off_peers(range(LOST_COUNT))
+    run_round(simulation, range(LOST_COUNT, PEER_COUNT))
     simulation.scheduler.advance_time(10)
     simulation.network.remove_cut(cut)
     heal_time = simulation.scheduler.now
@@ -22,3 +58,41 @@ def test_servers_that_return_to_an_idle_round_get_their_roles_without_the_wait_a
 
     assert not simulation.chain.epoch.layout.absent
     assert simulation.scheduler.now - heal_time < FIXED_RATES.demand_lease_seconds
+
+
+@pytest.mark.usefixtures("large_votes")
+@pytest.mark.parametrize("lost_leader_count", [0, 1])
+def test_holders_of_a_closed_cell_learn_of_a_loss_within_a_ping_interval(lost_leader_count):
+    simulation, cell, leaders = start_cell()
+    simulation.network.lost_types |= {TaskRequest, TaskResult}
+    submit_votes(simulation, cell.voters)
+    store = get_peer(simulation, leaders[0])._attempt.store
+    while store.get_closed_set(cell.index) is None:
+        simulation.scheduler.advance_time(0.1)
+    simulation.scheduler.advance_time(0.1)
+    lost = [*leaders[:lost_leader_count], *leaders[lost_leader_count - LOST_COUNT :]]
+    views = record_messages(simulation, CellView)
+    simulation.cut_off_peers(lost)
+    simulation.scheduler.advance_time(FIXED_RATES.ping_interval_seconds)
+
+    informed = {peer for _, peer, view in views if view.absent == PeerSet.from_indices(lost)}
+    assert informed >= set(leaders[lost_leader_count + 1 :]) - set(lost)
+
+
+@pytest.mark.parametrize("lost_leader_count", [0, 1, 2])
+def test_lost_leaders_add_little_to_the_ping_timeout_of_the_lost_voters(lost_leader_count):
+    simulation, cell, leaders = start_cell()
+    lost = [*leaders[:lost_leader_count], *leaders[lost_leader_count - LOST_COUNT :]]
+    present = sorted(set(cell.voters) - set(lost))
+    admit_votes(simulation, present[1:])
+    simulation.cut_off_peers(lost)
+    cut_time = simulation.scheduler.now
+    submit_votes(simulation, present[:1])
+    store = get_peer(simulation, leaders[lost_leader_count])._attempt.store
+    while store.get_closed_set(cell.index) is None:
+        simulation.scheduler.advance_time(0.1)
+
+    seconds = simulation.scheduler.now - cut_time - FIXED_RATES.ping_timeout_seconds
+    # A successor pings at once, and the first leader only after its next batch.
+    assert 0 < seconds < FIXED_RATES.ping_interval_seconds / (2 if lost_leader_count else 1)
+    assert sorted(store.get_closed_set(cell.index)) == present

@@ -104,10 +104,12 @@ class Peer:
         *,
         derive_tunnel_key: Callable[[Member], bytes],
         gateway_key: SigningKey | None = None,
+        is_stalled: Callable[[int], bool] = lambda _: False,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock.
 
         With `gateway_key`, the peer serves phones, and signs for them while the list has that key.
+        `is_stalled(peer)` is whether TCP is retransmitting to `peer` after a timeout.
         """
         self._random = random = Random(seed)
         identity = Identity(member.index, random.getrandbits(62), member, timing)
@@ -129,7 +131,9 @@ class Peer:
         def estimate_queue_seconds(peer: int) -> float:
             return estimate_fragment_seconds(history.epoch.settings, history.epoch.layout, peer)
 
-        detector = FailureDetector(environment, get_height, is_server, estimate_queue_seconds)
+        detector = FailureDetector(
+            environment, get_height, is_server, estimate_queue_seconds, is_stalled
+        )
         self._detector = detector
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height, origin)

@@ -91,6 +91,7 @@ class Driver(PeerDriver):
             origin=storage.origin,
             derive_tunnel_key=partial(derive_tunnel_key, directory.private_key),
             gateway_key=derive_signing_key(directory.private_key) if directory.gateway else None,
+            is_stalled=lambda index: self.transport.is_stalled(index),
         )
         super().__init__(peer)
         self.requests = cast(ClientRequests, GuardedRequests(peer.requests, self.stop))

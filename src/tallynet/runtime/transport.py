@@ -191,6 +191,13 @@ class Transport:
     def count_connections(self) -> int:
         return len(self._list_connections())
 
+    def is_stalled(self, peer: int) -> bool:
+        """Return whether the host of `peer` has let TCP's retransmission timer expire."""
+        link = self._links.get(peer)
+        if link is None or not link.established:
+            return False
+        return link.established[0].read_tcp_state().timeout_count > 0
+
     def connect_peer(self, peer: int) -> None:
         """Open a connection to `peer` before it is needed, if that is possible."""
         self._warm_up_queue[peer] = None

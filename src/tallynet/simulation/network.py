@@ -54,6 +54,7 @@ class Network:
         self.message_counts: Counter[int] = Counter()  # by sender
         self._scenario = environment.scenario
         environment.cut_checks.append(lambda source, other: self.is_cut(source, other, 1))
+        environment.stall_checks.append(lambda own, other: self.transports[own].is_stalled(other))
         self.attach_hooks(environment.hooks)
 
     def add_node(self, node: Node) -> None:

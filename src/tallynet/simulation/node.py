@@ -72,6 +72,7 @@ class Environment:
     nodes: dict[int, "Node"] = field(default_factory=dict)
     server_lists: list[ServerList] = field(default_factory=list)  # after that of the genesis
     cut_checks: list[Callable[[int, int], bool]] = field(default_factory=list)  # of two nodes
+    stall_checks: list[Callable[[int, int], bool]] = field(default_factory=list)  # the same
 
 
 class Node:
@@ -170,6 +171,7 @@ class Process(PeerDriver):
                     TUNNEL_KEY_BYTES
                 ),
                 gateway_key=derive_simulated_key(self.index) if is_gateway else None,
+                is_stalled=lambda peer: any(f(self.index, peer) for f in environment.stall_checks),
             )
         )
         self._events: list[tuple[str, Any, Callable[[], object]]] = []

@@ -126,6 +126,9 @@ class Transport:
         self.is_silent = is_silent
         self.stop()
 
+    def is_stalled(self, peer: int) -> bool:
+        return (socket := self._sockets.get(peer)) is not None and socket.timeout_count > 0
+
     def connect_peer(self, peer: int) -> _Socket | None:
         """Start a handshake if one is needed. Return None if `peer` cannot be dialled."""
         socket = self._sockets.get(peer)

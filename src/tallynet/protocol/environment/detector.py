@@ -7,7 +7,7 @@ are pinged in parallel, so that their timeouts do not add up.
 import itertools
 from collections.abc import Iterable, Iterator
 
-from tallynet.protocol.environment.peer_monitor import PeerMonitor
+from tallynet.protocol.environment.peer_monitor import MIN_STALL_SECONDS, PeerMonitor
 
 # So many candidates are pinged behind a late one, and one more for each that has been skipped.
 LOOKAHEAD_COUNT = 3
@@ -112,7 +112,9 @@ class FailureDetector(PeerMonitor):
         """
         watch, delay = self._watches[peer], self._timing.initial_hedge_timeout_seconds
         time = max(watch.first_ping_time, watch.resume_time)
-        if skipped_count and not self.was_heard_since(peer, watch.start_time):
+        if self.has_outage:
+            is_late = self._clock.check_deadline(time + MIN_STALL_SECONDS / 2)
+        elif skipped_count and not self.was_heard_since(peer, watch.start_time):
             is_late = self._clock.check_deadline(time + min(delay, self.hedge_timeout_seconds) / 2)
         else:
             is_late = self._clock.now >= time + delay

@@ -47,6 +47,9 @@ MIN_HEDGE_COUNT = 3
 WATCHES_PER_HEDGE = 8
 # Probes slow down as a wait goes on: their interval is this share of its length.
 PROBE_BACKOFF_FRACTION = 0.25
+# TCP's first timeout follows a tail loss probe, so it expires after two round trips and 0.4 s.
+MIN_STALL_SECONDS = 0.5
+STALL_CHECK_SECONDS = 0.125  # the interval at which an awaited connection is examined from then on
 _LINK_TYPES = (Ping, Pong)
 
 
@@ -70,7 +73,9 @@ class PeerMonitor:
         get_height: Callable[[], int],
         is_server: Callable[[int], bool],
         estimate_queue_seconds: Callable[[int], float] = lambda _: 0.0,
+        is_stalled: Callable[[int], bool] = lambda _: False,
     ) -> None:
+        self.is_stalled = is_stalled  # whether the peer's host acknowledges nothing
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
@@ -90,6 +95,7 @@ class PeerMonitor:
         self._outage = Outage(self._clock, self._timing)
         self._estimate_queue_seconds = estimate_queue_seconds
         self._upload_end_time = -math.inf  # until then, each ping waits behind this peer's data
+        self._answered_time = -math.inf  # when the latest request that has an answer was sent
         self._lagging = LaggingPeers(environment, get_height())
         self._has_labels = True  # whether this peer has those of the last final round
         self._reported = NO_PEERS  # suspected by others
@@ -114,6 +120,11 @@ class PeerMonitor:
     def heal_time(self) -> float:
         """When many suspected servers have last returned."""
         return self._outage.heal_time
+
+    @property
+    def _has_outage_reports(self) -> bool:
+        """Whether all reports have arrived during the present outage."""
+        return self._outage.is_active and self._report_start_time >= self._outage.start_time
 
     @property
     def missing(self) -> PeerSet:
@@ -228,6 +239,16 @@ class PeerMonitor:
         for peer in peers:
             self._ping_peer(peer, self._timing.ping_timeout_seconds)
 
+    def survey_peers(self, peers: Iterable[int]) -> None:
+        """Ping `peers`, even those that have just been heard. That can show an outage."""
+        for peer in peers:
+            if peer != self._index and self.watch_peer(peer) and not self._watches[peer].ping_count:
+                self._ping_watched_peer(peer, self._watches[peer])
+
+    def record_stall(self, peer: int) -> None:
+        """The connection to `peer` is stalled, although this peer's own link works."""
+        self._apply_event(peer, HealthEvent.OUTAGE_TIMEOUT, Mark.PEER_MISSING)
+
     def expect_reply(self, peer: int) -> None:
         """Note a request that the watched `peer` answers promptly. It can show an outage."""
         if (watch := self._watches.get(peer)) is not None:
@@ -247,7 +268,8 @@ class PeerMonitor:
         """
         now = self._clock.now
         if peers:
-            if now > self._report_start_time + self._timing.demand_lease_seconds:
+            is_old = self._outage.is_active and not self._has_outage_reports
+            if is_old or now > self._report_start_time + self._timing.demand_lease_seconds:
                 self._reported, self._report_start_time = NO_PEERS, now
             self._reported, self._report_time = self._reported | peers, now
 
@@ -348,33 +370,41 @@ class PeerMonitor:
         self._apply_event(peer, event, Mark.PEER_SUSPECTED)
 
     def check_timeouts(self) -> None:
-        now, silent_count, suspects = self._clock.now, 0, []
-        silence_time = now - self._timing.initial_hedge_timeout_seconds
+        now, has_outage, request_times, suspects = self._clock.now, self._outage.is_active, [], []
         for peer, watch in list(self._watches.items()):
             if now > watch.expiry:
                 del self._watches[peer]
                 self._table.apply_event(peer, HealthEvent.WATCH_END, now)
                 continue
-            is_late = now >= watch.suspicion_time and (
-                now >= watch.suspicion_time + self.delays.get_suspicion_delay(peer)
-            )
-            if is_late:
-                self._apply_event(peer, HealthEvent.PING_TIMEOUT, Mark.PEER_SUSPECTED)
+            if has_outage or now >= watch.suspicion_time:
+                self._check_ping_timeout(peer, watch, has_outage)
             if now >= watch.ping_time + self.delays.get_overload_delay(peer):
-                if peer in self.suspected and self._is_server(peer):
+                # Only its own unanswered ping lets a leader close without a missing voter.
+                is_untried = peer in self.missing and not (watch.ping_count or watch.is_optional)
+                if peer in self.suspected and self._is_server(peer) and not is_untried:
                     suspects.append(peer)
                 else:
                     self._ping_watched_peer(peer, watch)
-            silent_count += watch.request_time <= silence_time and peer not in self.suspected
+            if watch.request_time < math.inf and peer not in self.suspected:
+                request_times.append(watch.request_time)
         for peer in self._suspect_pings.select_peers(suspects) if suspects else ():
             self._ping_watched_peer(peer, self._watches[peer])
-        if silent_count >= MIN_SILENT_COUNT and not self._outage.is_active:
-            self._find_outage()
+        if len(request_times) >= MIN_SILENT_COUNT and not has_outage:
+            stall_time = sorted(request_times)[MIN_SILENT_COUNT - 1] + MIN_STALL_SECONDS
+            if self._clock.check_deadline(stall_time):
+                self._find_outage()
         for peer, watch in self._watches.items() if self._outage.is_known else ():
             if peer not in self.suspected and self._outage.concerns_peer(peer):
                 self._check_survival(peer, watch)
         if self._watches:
             self._clock.schedule_tick()
+
+    def _check_ping_timeout(self, peer: int, watch: _Watch, is_urgent: bool) -> None:
+        if watch.suspicion_time == math.inf:
+            return
+        deadline = watch.suspicion_time + self.delays.get_suspicion_delay(peer)
+        if self._clock.check_deadline(deadline) if is_urgent else self._clock.now >= deadline:
+            self._apply_event(peer, HealthEvent.PING_TIMEOUT, Mark.PEER_SUSPECTED)
 
     def _record_message(self, sender: int, health: PeerHealth) -> None:
         now, timing = self._clock.now, self._timing
@@ -387,6 +417,8 @@ class PeerMonitor:
         health.heard_time, health.ignored_time = now, -math.inf
         if (watch := self._watches.get(sender)) is not None:
             is_awaited = watch.request_time < math.inf
+            if is_awaited:
+                self._answered_time = max(self._answered_time, watch.request_time)
             if is_awaited and (health.state is MISSING or sender not in self.suspected):
                 self._record_answer(sender, watch)
             interval = timing.compute_ping_interval(now - watch.start_time)
@@ -416,16 +448,29 @@ class PeerMonitor:
         if seconds > self._timing.tick_interval_seconds and self._is_prompt(peer):
             self._outage.record_answer(seconds)
 
-    def _compute_outage_deadline(self, peer: int, timeout: float) -> float:
-        start_time = max(self._watches[peer].request_time, self._upload_end_time)
-        return start_time + timeout + self.delays.get_delay(peer)
+    def _check_silence(self, peer: int, timeout: float) -> bool:
+        """Return whether a request has waited for `timeout`, or its connection has stalled.
+
+        A kernel acknowledges at once, so a stall needs no allowance for a shortage of CPU time.
+        Nor does it need one for this peer's own queue, once a later request has passed that.
+        """
+        now, stall_time = self._clock.now, self._watches[peer].request_time
+        start_time = max(stall_time, self._upload_end_time)
+        if self._answered_time < stall_time:
+            stall_time = start_time + self.delays.get_overload_delay(peer)
+        if not self._clock.check_deadline(stall_time + MIN_STALL_SECONDS):
+            return False
+        if self.is_stalled(peer):
+            return True
+        if now < stall_time + self._timing.initial_hedge_timeout_seconds:
+            self._clock.schedule_check(now + STALL_CHECK_SECONDS)
+        return self._clock.check_deadline(start_time + timeout + self.delays.get_delay(peer))
 
     def _find_outage(self) -> None:
         known = self.suspected | self._outage.absent
         watched = [peer for peer in self._watches if peer not in known and self._is_prompt(peer)]
         timeout = self._outage.timeout_seconds
-        deadlines = {p: self._compute_outage_deadline(p, timeout) for p in watched}
-        if silent := [peer for peer in watched if self._clock.now >= deadlines[peer]]:
+        if silent := [peer for peer in watched if self._check_silence(peer, timeout)]:
             # Earlier messages do not show that this peer's own link still works.
             ping_time = statistics.median(self._watches[peer].request_time for peer in silent)
             answered_count = sum(self.was_heard_since(peer, ping_time) for peer in watched)
@@ -445,7 +490,7 @@ class PeerMonitor:
         is_tried = is_unheard and self._is_prompt(peer)
         # A peer that watches few servers has seen few answers.
         timeout = max(self._outage.timeout_seconds, self.hedge_timeout_seconds)
-        if is_tried and self._clock.check_deadline(self._compute_outage_deadline(peer, timeout)):
+        if is_tried and self._check_silence(peer, timeout):
             self._apply_event(peer, HealthEvent.OUTAGE_TIMEOUT, Mark.PEER_MISSING)
 
     def _check_path(self, peer: int, has_connection_failed: bool = False) -> None:
@@ -490,8 +535,10 @@ class PeerMonitor:
         start_time = self._table.get_record(peer).return_time + lease
         is_current = start_time <= self._clock.now < self._report_time + lease
         silence_seconds = self._timing.ping_interval_seconds + self.delays.get_suspicion_delay(peer)
-        was_heard = self.was_heard_since(peer, self._report_time - silence_seconds)
-        if is_current and not was_heard:
+        # The reporter may have applied only the short timeout, which leaves out no voter.
+        if self._has_outage_reports and not self.was_heard_since(peer, self._outage.start_time):
+            self._apply_event(peer, HealthEvent.OUTAGE_TIMEOUT, Mark.SUSPICION_ADOPTED)
+        elif is_current and not self.was_heard_since(peer, self._report_time - silence_seconds):
             self._apply_event(peer, HealthEvent.PING_TIMEOUT, Mark.SUSPICION_ADOPTED)
 
     def _apply_event(self, peer: int, event: HealthEvent, mark: Mark) -> bool:

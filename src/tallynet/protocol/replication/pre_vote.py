@@ -70,7 +70,8 @@ class PreVote:
         is_responsive = detector.probe_peer(peer, start_time)
         if peer == self._index or (is_responsive and detector.was_heard_since(peer, start_time)):
             return False
-        if peer in detector.refusing or detector.has_failed_since(peer, start_time):
+        is_missing = detector.has_outage and peer in detector.missing  # a heal ends the outage
+        if is_missing or peer in detector.refusing or detector.has_failed_since(peer, start_time):
             return True
         seconds = self._silence_seconds + detector.delays.get_delay(peer)
         return self._clock.check_deadline(start_time + seconds)

@@ -51,6 +51,7 @@ from tallynet.protocol.replication.election import Election
 from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
 from tallynet.protocol.roles.leader.closing_policy import ClosingPolicy
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
+from tallynet.protocol.roles.leader.holder_survey import HolderSurvey
 from tallynet.protocol.roles.leader.late_voters import LateVoterNotifier
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.leader.predecessor_watch import PredecessorWatch
@@ -116,6 +117,7 @@ class CellLeader:
         self._presence = VoterPresence(environment, detector, epoch, cell, leases, is_restarted)
         self._late_voters = LateVoterNotifier(environment, detector, epoch, cell)
         self._predecessors = PredecessorWatch(environment, detector)
+        self._survey = HolderSurvey(environment, detector, cell)
         self._election = election
         self._closing = ClosingPolicy(environment, self._tracker, self._presence)
         self._progress = ProgressAnnouncer(environment, detector, self._presence.acceptors)
@@ -278,6 +280,7 @@ class CellLeader:
     def check_timeouts(self) -> None:
         if self._is_leader_silent():
             self._election.challenge_leader()
+            self._survey.handle_silent_leader()
             self._voting_time = min(self._voting_time, self._clock.now)
         if not self._is_voting:
             if self._election.is_elected:
@@ -307,13 +310,11 @@ class CellLeader:
         if not self._get_committed()[1]:
             self._presence.request_leases(missing, self._list_pending_voters, self._voting_time)
         self._announce_progress()
+        if self._presence.check_outage_view():
+            self._presence.share_view(self._find_answered_voters())
         if self._get_committed()[1]:
-            # Otherwise each substitute would find the silent sources of its slices by itself.
-            due_time = self._batch_time + self._timing.batch_interval_seconds
-            is_changed = self._detector.has_outage and self._presence.has_view_changed
-            if is_changed and self._clock.check_deadline(due_time):
-                self._batch_time = self._clock.now
-                self._presence.share_view(self._cell.voters)
+            if not self._has_proposal():
+                self._survey.check_closed_cell()
             return
         self._log.check_timeouts()
         proposed, is_blocked = self._log.proposed, self._log.is_blocked
@@ -387,10 +388,7 @@ class CellLeader:
         self._propose_entry(is_due=True)
         if (proposed := self._log.proposed) is not None:
             self._tracker.request_returned_fragments(proposed.admissions, is_batch_due=True)
-        acceptors = self._presence.acceptors
-        self._presence.share_view(
-            (acceptors - self._unlisted) | (acceptors & self._get_admitted_voters())
-        )
+        self._presence.share_view(self._find_answered_voters())
         if pending:
             request = self._build_receipt_request(pending)
             self._tracker.record_receipt_request(pending)
@@ -437,6 +435,13 @@ class CellLeader:
     def _has_pending_voter(self) -> bool:
         log = self._log.proposed or self._log.committed
         return self._tracker.has_pending_voter(log.admissions)
+
+    def _find_answered_voters(self) -> PeerSet:
+        """Return the acceptors that need no delegate any more."""
+        acceptors = self._presence.acceptors
+        if self._get_committed()[1]:
+            return acceptors
+        return (acceptors - self._unlisted) | (acceptors & self._get_admitted_voters())
 
     def _find_unannounced_voters(self) -> PeerSet:
         peers = self._presence.acceptors & self._unlisted  # no phone announces its own vote

@@ -39,6 +39,8 @@ class PredecessorWatch:
         self._start_time = min(self._start_time, now)
         if vote_count != self._vote_count:
             self._vote_count, self._vote_time = vote_count, now
+        if detector.has_outage and not sum(map(detector.watch_peer, predecessors)):
+            return True
         present = [peer for peer in predecessors if peer not in absent]
         if len(present) == 1:
             return not detector.probe_peer(present[0], self._vote_time)

@@ -60,6 +60,7 @@ class VoterPresence:
         self._new_absences = cell.voters & leases.find_new_absences()
         self._is_connected_leader = self._index in self._connected_leaders  # from the start
         self._shared = self._unlisted
+        self._view_time = -math.inf  # when `_shared` was last sent
         self._views: dict[int, tuple[PeerSet, int]] = {}  # by peer: as sent, and the session
 
     @property
@@ -110,8 +111,15 @@ class VoterPresence:
             pending = PeerSet.from_indices(list_pending()) & self.acceptors
             self._leases.request_leases(missing | pending)
 
+    def check_outage_view(self) -> bool:
+        """Return whether to share the view now. Voters and substitutes wait for it."""
+        due_time = self._view_time + self._timing.tick_interval_seconds / 2
+        is_changed = self._detector.has_outage and self.has_view_changed
+        return is_changed and self._clock.check_deadline(due_time)
+
     def share_view(self, admitted: PeerSet) -> None:
         cell, epoch, detector = self._cell, self._epoch, self._detector
+        self._view_time = self._clock.now
         self._shared = absent = self._find_absent_voters()
         for holder in cell.rule.members - detector.suspected:
             self._send_view(holder, absent, self._unlisted)
@@ -122,7 +130,9 @@ class VoterPresence:
                 self.acceptors - cell.rule.members - admitted - absent - detector.suspected
             ):
                 peers = [peer for peer in (*leaders, delegates.get(voter, voter)) if peer in lost]
-                self._send_view(voter, PeerSet.from_indices(peers), NO_PEERS)
+                # In an outage, a voter's substitute may be lost too.
+                view = lost if detector.has_outage else PeerSet.from_indices(peers)
+                self._send_view(voter, view, NO_PEERS)
 
     def expire_views(self) -> None:
         """Send each view again with the next batch: another leader may have replaced it."""
