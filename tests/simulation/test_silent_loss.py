@@ -5,6 +5,8 @@ import pytest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.dispersal import (
     CellView,
+    DispersalRequest,
+    StoreFragments,
 )
 from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
 from tallynet.protocol.placement import delegation
@@ -96,3 +98,19 @@ def test_lost_leaders_add_little_to_the_ping_timeout_of_the_lost_voters(lost_lea
     # A successor pings at once, and the first leader only after its next batch.
     assert 0 < seconds < FIXED_RATES.ping_interval_seconds / (2 if lost_leader_count else 1)
     assert sorted(store.get_closed_set(cell.index)) == present
+
+
+def test_fragments_of_holders_that_fail_in_quick_succession_are_redirected_once():
+    simulation, _, leaders = start_cell()
+    simulation.network.lost_types.add(StoreFragments)
+    submit_votes(simulation, [leaders[1]])
+    simulation.scheduler.advance_time(0.5)
+    requests = record_messages(simulation, DispersalRequest)
+    simulation.stop_peers(leaders[-LOST_COUNT:-6])
+    for peer in leaders[-6:]:
+        simulation.scheduler.advance_time(0.1)
+        simulation.stop_peers([peer])
+    simulation.scheduler.advance_time(0.5)
+
+    sent = [request for sender, _, request in requests if sender == leaders[0]]
+    assert [len(request.unreachable) for request in sent] == [LOST_COUNT]
