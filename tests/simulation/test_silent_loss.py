@@ -7,6 +7,7 @@ from tallynet.protocol.messages.dispersal import (
     CellView,
     DispersalRequest,
     StoreFragments,
+    Upload,
 )
 from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
 from tallynet.protocol.placement import delegation
@@ -47,6 +48,11 @@ def start_cell(**settings):
 
 def get_peer(simulation, index):
     return simulation.nodes[index].process.peer
+
+
+def get_delegate(simulation, cell):
+    layout = simulation.chain.epoch.layout
+    return next(delegation.iterate_delegates(layout, cell, HEIGHT, THIN_VOTER))
 
 
 def test_servers_that_return_to_an_idle_round_get_their_roles_without_the_wait_after_a_heal():
@@ -98,6 +104,30 @@ def test_lost_leaders_add_little_to_the_ping_timeout_of_the_lost_voters(lost_lea
     # A successor pings at once, and the first leader only after its next batch.
     assert 0 < seconds < FIXED_RATES.ping_interval_seconds / (2 if lost_leader_count else 1)
     assert sorted(store.get_closed_set(cell.index)) == present
+
+
+@pytest.mark.usefixtures("large_votes")
+def test_voter_leaves_a_delegate_whose_connection_has_stalled():
+    simulation, cell, _ = start_cell()
+    simulation.cut_off_peers([delegate := get_delegate(simulation, cell)])
+    uploads = record_messages(simulation, Upload)
+    submit_votes(simulation, [THIN_VOTER])
+    simulation.scheduler.advance_time(FIXED_RATES.ping_interval_seconds)
+
+    assert [destination == delegate for _, destination, _ in uploads] == [True, False]
+
+
+@pytest.mark.usefixtures("large_votes")
+def test_voter_keeps_its_delegate_through_a_short_outage_of_its_own_link():
+    simulation, _, _ = start_cell()
+    cut = simulation.cut_off_peers([THIN_VOTER])
+    uploads = record_messages(simulation, Upload)
+    submit_votes(simulation, [THIN_VOTER])
+    simulation.scheduler.advance_time(3)
+    simulation.network.remove_cut(cut)
+    admit_votes(simulation, [THIN_VOTER])
+
+    assert len(uploads) == 1
 
 
 def test_fragments_of_holders_that_fail_in_quick_succession_are_redirected_once():

@@ -80,6 +80,7 @@ class Uploader:
         self._session = 0  # with it, at that time
         self._arrival_time = math.inf  # of that upload, at the latest
         self._request_time = -math.inf  # of the last `DispersalRequest`
+        self._stall_time = math.inf  # since when the connection to `_delegate` is stalled
         self._full_upload_delegate: int | None = None  # of the last upload, unless that was a delta
         self._failed_delegates: set[int] = set()  # reachable, but cut off from other holders
         # After a failed delegate: the leader, which reaches each holder that its admission needs.
@@ -113,6 +114,8 @@ class Uploader:
                 self._pair = self._late_delegates.list_delegates()
         if self._has_delegate_returned():
             self._delegate = None
+        if not is_hedged:
+            self._check_connection()
         candidates = self._iterate_delegates(is_small)
         delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
         assert delegate is not None  # the last candidate is this peer
@@ -240,16 +243,37 @@ class Uploader:
         """
         if delegate == self._index:
             return delegate
-        detector, now = self._detector, self._clock.now
-        candidates = itertools.takewhile(self._index.__ne__, self._iterate_delegates(False))
-        present = (peer for peer in candidates if peer not in detector.suspected)
-        peers = list(itertools.islice(present, SUBSTITUTE_PING_COUNT))
+        detector, now, peers = self._detector, self._clock.now, self._list_responsive_delegates()
         start_time = now - self._timing.ping_interval_seconds
         if responders := [peer for peer in peers if detector.was_heard_since(peer, start_time)]:
             return responders[0]
         detector.ping_peers(peers)
         self._clock.schedule_check(now + self._timing.tick_interval_seconds / 4)
         return None
+
+    def _list_responsive_delegates(self) -> list[int]:
+        candidates = itertools.takewhile(self._index.__ne__, self._iterate_delegates(False))
+        present = (peer for peer in candidates if peer not in self._detector.suspected)
+        return list(itertools.islice(present, SUBSTITUTE_PING_COUNT))
+
+    def _check_connection(self) -> None:
+        """Leave a delegate whose connection is still stalled when another one has answered.
+
+        That answer has waited in the same queue, so this peer's own link is not the cause.
+        """
+        detector, delegate, now = self._detector, self._delegate, self._clock.now
+        if delegate is None or delegate in detector.suspected or not detector.is_stalled(delegate):
+            self._stall_time = math.inf
+            return
+        others = [peer for peer in self._list_responsive_delegates() if peer != delegate]
+        if self._stall_time == math.inf:
+            self._stall_time = now
+            detector.survey_peers(others)
+        if now > self._stall_time + self._timing.ping_interval_seconds:
+            return  # after an outage of this peer, TCP's backoff outlasts it
+        if any(detector.get_heard_time(peer) > self._stall_time for peer in others):
+            detector.record_stall(delegate)
+        self._clock.schedule_check(now + self._timing.tick_interval_seconds / 4)
 
     def _has_delegate_returned(self) -> bool:
         """Only the first two count: the first holder to return is the leader, for all voters."""
