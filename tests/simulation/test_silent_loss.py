@@ -130,6 +130,17 @@ def test_voter_keeps_its_delegate_through_a_short_outage_of_its_own_link():
     assert len(uploads) == 1
 
 
+@pytest.mark.parametrize(("upload_seconds", "has_allowance"), [(3.0, False), (6.0, True)])
+def test_only_an_upload_below_its_registered_rate_delays_the_suspicion_of_its_voter(
+    upload_seconds, has_allowance
+):
+    simulation, cell, _ = start_cell(probe_count=50_000, class_count=32_000)
+    process = simulation.nodes[get_delegate(simulation, cell)].process
+    process.call_peer(process.peer.handle_transfer_delay, THIN_VOTER, upload_seconds, True, False)
+
+    assert bool(process.peer._detector.delays.get_delay(THIN_VOTER)) == has_allowance
+
+
 def test_fragments_of_holders_that_fail_in_quick_succession_are_redirected_once():
     simulation, _, leaders = start_cell()
     simulation.network.lost_types.add(StoreFragments)

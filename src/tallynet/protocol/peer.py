@@ -57,7 +57,7 @@ from tallynet.protocol.messages.monitoring import (
     Heartbeat,
 )
 from tallynet.protocol.messages.tallying import VoteIdsReply
-from tallynet.protocol.placement.delegation import estimate_fragment_seconds
+from tallynet.protocol.placement.delegation import estimate_fragment_seconds, estimate_vote_seconds
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import Registry
@@ -353,7 +353,12 @@ class Peer:
     ) -> None:
         """A transfer to or from `peer` has lasted `seconds` because a link is slow."""
         self._clock.advance_time(now)
-        self._detector.delays.add_sample(peer, seconds, has_loss)
+        epoch = self._history.epoch
+        if is_inbound:
+            expected_seconds = estimate_vote_seconds(epoch.settings, epoch.layout, peer)
+            seconds -= min(expected_seconds, self._identity.timing.ping_timeout_seconds)
+        if seconds > 0:
+            self._detector.delays.add_sample(peer, seconds, has_loss)
         if is_inbound:
             self.handle_activity(peer, now)
 

@@ -41,6 +41,7 @@ MAX_REPLICATED_VOTE_BYTES = 48_000
 MAX_BASES_PER_HOLDER = 32
 MAX_HELPED_VOTERS_PER_HOLDER = 4  # with more, the slower holders are delegates themselves
 PACKET_OVERHEAD_BYTES = 100
+WIRE_OVERHEAD_FACTOR = 1.15  # of a long transfer: the headers, and the slow start
 STANDBY_CHOICE_COUNT = 5  # a standby delegate is the fastest of this many holders
 
 
@@ -92,8 +93,22 @@ def estimate_fragment_seconds(settings: Settings, layout: Layout, peer: int) -> 
     member = layout.placement.registry.members.get(peer)
     if member is None or not (member.is_dialable and has_low_bandwidth(member)):
         return 0.0
-    vote_bytes = settings.probe_count * settings.class_count.bit_length() // 8
-    return estimate_upload_seconds(member, vote_bytes // layout.slice_count)
+    return estimate_upload_seconds(member, _count_vote_bytes(settings) // layout.slice_count)
+
+
+def estimate_vote_seconds(settings: Settings, layout: Layout, peer: int) -> float:
+    """Return how long the upload of a large vote takes; 0 for a holder, which sends more.
+
+    Only its delegate observes that transfer, and no leader needs an allowance for it.
+    """
+    member = layout.placement.registry.members.get(peer)
+    if member is None or layout.is_holder(peer):
+        return 0.0
+    return WIRE_OVERHEAD_FACTOR * estimate_upload_seconds(member, _count_vote_bytes(settings))
+
+
+def _count_vote_bytes(settings: Settings) -> int:
+    return settings.probe_count * settings.class_count.bit_length() // 8
 
 
 def get_delegates(
