@@ -75,7 +75,8 @@ async def test_backup_during_commits_and_checkpoints_is_one_whole_recent_commit(
             if process.returncode is not None:
                 break
             await write_version(storage, version)
-            if not output_path.exists() and not list(tmp_path.glob(".backup.*")):
+            # In the other order, both checks would miss a backup that is renamed between them.
+            if not list(tmp_path.glob(".backup.*")) and not output_path.exists():
                 first_version = version
     assert process.returncode == 0
     assert stat.S_IMODE(output_path.stat().st_mode) == 0o700
