@@ -49,7 +49,8 @@ from tallynet.runtime.tasks import start_background_task
 
 MAX_HANDSHAKE_RECORD_BYTES = 4_096
 # If more of a record is missing, the kernel collects it: each segment would wake the peer.
-SEGMENT_BYTES = 1_460
+# Setting and clearing the mark costs as much as two of those wake-ups.
+MIN_LOW_WATER_BYTES = 3 * 1_460
 MAX_LOW_WATER_BYTES = 32_768  # for a higher mark, Linux can resize the buffer and its window
 
 
@@ -393,7 +394,9 @@ class Connection(asyncio.Protocol):
         buffer, missing_bytes = self._buffer, 0
         if len(buffer) >= LENGTH_BYTES and self._max_record_bytes == MAX_RECORD_BYTES:
             missing_bytes = LENGTH_BYTES + int.from_bytes(buffer[:LENGTH_BYTES]) - len(buffer)
-        byte_count = min(missing_bytes, MAX_LOW_WATER_BYTES) if missing_bytes > SEGMENT_BYTES else 1
+        byte_count = (
+            min(missing_bytes, MAX_LOW_WATER_BYTES) if missing_bytes > MIN_LOW_WATER_BYTES else 1
+        )
         if byte_count != self._low_water_bytes:
             self._low_water_bytes = byte_count
             set_low_water_mark(self._stream, byte_count)
