@@ -32,7 +32,6 @@ from tallynet.tally.vector import (
     compute_boundaries,
     compute_lengths,
     find_run_boundaries,
-    split_range,
 )
 
 _STREAM_COUNT = 8
@@ -40,7 +39,6 @@ _STREAM_COUNT = 8
 _MINIMUM_REPEAT_PERCENT = 10
 # With fewer misses the bound rarely decides, and is not computed. This affects speed only.
 _MINIMUM_BOUNDED_MISS_PERCENT = 80
-_BOUNDED_PROBE_COUNT = 2**13  # at a time: larger arrays cost page faults and cache misses
 
 
 class Delta(NamedTuple):
@@ -76,14 +74,17 @@ def is_delta_longer(
 
     It bounds the ranks of the misses alone, which decides it for an incompressible vector.
     """
-    block_count = min(len(sizes), -(-len(vector) // _BOUNDED_PROBE_COUNT))
-    for first, last in pairwise(split_range(0, len(sizes), block_count)):
-        block = slice(boundaries[first], boundaries[last])
-        block_boundaries = boundaries[first : last + 1] - block.start
-        bit_counts = _bound_message_bits(vector[block], labels[block], block_boundaries, ranking)
-        if bit_counts is None or (bit_counts < 8 * np.array(sizes[first:last])).any():
-            return False
-    return True
+    is_miss = (vector != labels) & (vector != ABSTAIN)
+    if 100 * np.count_nonzero(is_miss) < _MINIMUM_BOUNDED_MISS_PERCENT * len(vector):
+        return False
+    miss_indices = is_miss.nonzero()[0]
+    ranks = Stream(ranking.get_ranks(vector[is_miss]), miss_indices.searchsorted(boundaries))
+    for start, stop in pairwise(miss_boundaries := ranks.boundaries.tolist()):
+        ranks.values[start:stop].sort()
+    runs = find_run_boundaries(ranks.values, miss_boundaries)
+    if _are_repeats_coded(len(miss_indices) - (len(runs) - 1), len(miss_indices)):
+        return False  # in some order of the probes, misses would have no rank
+    return bool((bound_rank_bits(ranks, runs, ranking) >= 8 * np.array(sizes)).all())
 
 
 def decode_delta(
@@ -107,23 +108,6 @@ def decode_delta(
             raise DecodeError("the first miss of a message is a repeat")
         classes = classes.take((~is_repeat).cumsum() - 1)
     return Delta(is_abstention, miss_indices, classes)
-
-
-def _bound_message_bits(
-    vector: Vector, labels: Vector, boundaries: IntegerArray, ranking: ClassRanking
-) -> IntegerArray | None:
-    """Return a lower bound for each part, which holds if no other block codes repeats either."""
-    is_miss = (vector != labels) & (vector != ABSTAIN)
-    if 100 * np.count_nonzero(is_miss) < _MINIMUM_BOUNDED_MISS_PERCENT * len(vector):
-        return None
-    miss_indices = is_miss.nonzero()[0]
-    ranks = Stream(ranking.get_ranks(vector[is_miss]), miss_indices.searchsorted(boundaries))
-    for start, stop in pairwise(miss_boundaries := ranks.boundaries.tolist()):
-        ranks.values[start:stop].sort()
-    runs = find_run_boundaries(ranks.values, miss_boundaries)
-    if _are_repeats_coded(len(miss_indices) - (len(runs) - 1), len(miss_indices)):
-        return None  # in some order of the probes, misses would have no rank
-    return bound_rank_bits(ranks, runs, ranking)
 
 
 def _compute_delta(vector: Vector, labels: Vector, order: IntegerArray) -> Delta:
