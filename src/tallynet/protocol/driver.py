@@ -28,17 +28,6 @@ class PeerDriver(ABC):
             self._start_write(effects.write_batch)
         if effects.has_progress:
             self._report_progress()
-        if effects.messages:
-            self._send_frames(effects)
-        for peer in effects.connections:
-            self._connect_peer(peer)
-        for job, callback in effects.jobs:
-            self._start_job(job, callback)
-        self._deadline = effects.deadline
-        if self._deadline < self._timer_deadline:  # a timer that is too early restarts itself
-            self._restart_timer()
-
-    def _send_frames(self, effects: Effects) -> None:
         messages_by_peer: dict[int, list[Message]] = {}
         for peer, message in effects.messages:
             messages_by_peer.setdefault(peer, []).append(message)
@@ -48,6 +37,13 @@ class PeerDriver(ABC):
             for peer, messages in zip(messages_by_peer, frames, strict=True):
                 if messages is not None:
                     self._send_messages(peer, messages)
+        for peer in effects.connections:
+            self._connect_peer(peer)
+        for job, callback in effects.jobs:
+            self._start_job(job, callback)
+        self._deadline = effects.deadline
+        if self._deadline < self._timer_deadline:  # a timer that is too early restarts itself
+            self._restart_timer()
 
     def _restart_timer(self) -> None:
         self._timer_deadline = self._deadline

@@ -493,9 +493,8 @@ class Peer:
         if (batch := self._disk.take_batch()) is not None:
             self._write_time = self._clock.now
         effects = self._outbox.take_effects(batch, self._clock.deadline)
-        if effects.messages:
-            messages = self._tunnel.route_replies(effects.messages)
-            effects.messages = [(peer, self.tag_message(item)) for peer, item in messages]
+        messages = self._tunnel.route_replies(effects.messages)
+        effects.messages = [(peer, self.tag_message(item)) for peer, item in messages]
         return effects
 
     def call_after_sync(self, callback: Callable[[], None]) -> None:

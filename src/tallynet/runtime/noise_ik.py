@@ -40,7 +40,6 @@ class _SymmetricState:
     def __init__(self, prologue: bytes, responder_public_key: bytes) -> None:
         self._hash = self._chaining_key = PROTOCOL_NAME
         self._cipher: ChaCha20Poly1305 | None = None
-        self._public_keys: dict[bytes, X25519PublicKey] = {}  # each remote key is used twice
         self.mix_hash(prologue)
         self.mix_hash(responder_public_key)
 
@@ -49,9 +48,7 @@ class _SymmetricState:
 
     def mix_shared_secret(self, private_key: X25519PrivateKey, public_key: bytes) -> None:
         try:
-            if public_key not in self._public_keys:
-                self._public_keys[public_key] = X25519PublicKey.from_public_bytes(public_key)
-            secret = private_key.exchange(self._public_keys[public_key])
+            secret = private_key.exchange(X25519PublicKey.from_public_bytes(public_key))
         except ValueError as error:  # a wrong length, or a point of low order
             raise HandshakeError("a public key is invalid") from error
         self._chaining_key, key = self._derive_keys(secret)
