@@ -33,6 +33,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [One consensus for two levels, and the freshness proof](decisions/consensus.md) (superseded by [The size of a quorum](decisions/quorum-size.md))
 - [Where the manual contradicted itself](decisions/contradictions-in-the-manual.md)
 - [What the fixes after 0.3.0 cost the ordinary round](decisions/cost-of-the-fixes-after-0.3.0.md)
+- [The CPU time of a round with large votes, and of a mass failure](decisions/cpu-of-a-mass-failure.md)
 - [CPU on the critical path, and the round of ten peers](decisions/critical-path-cpu.md)
 - [One list of the kinds of confirmed data](decisions/data-kinds.md)
 - [Servers as an ordinary service](decisions/deployment.md)
