@@ -34,6 +34,7 @@ class VoteBatch:
         self._epoch = epoch
         self._burst = burst
         self._get_delegates = get_delegates
+        self._voters = epoch.layout.reachable - epoch.ledger.voters  # those that may vote
         self.dispersals: list[Dispersal] = []
         self._seen_voters: set[int] = set()
         self._awaited_voters: set[int] = set()
@@ -61,34 +62,24 @@ class VoteBatch:
         return dispersals
 
     def _list_expected_voters(self, delegates: Mapping[int, int]) -> list[int]:
-        index = self._index
+        index, seen = self._index, self._seen_voters
         voters = (voter for voter in (index, *delegates) if delegates.get(voter, voter) == index)
-        return [voter for voter in voters if self._may_vote(voter)]
-
-    def _may_vote(self, voter: int) -> bool:
-        is_known = voter in self._seen_voters or voter in self._epoch.ledger.voters
-        return not is_known and voter in self._epoch.layout.reachable
+        return [voter for voter in voters if voter in self._voters and voter not in seen]
 
     def _plan_large_batch(self, slices: Sequence[bytes], fragment_bytes: int) -> None:
-        """Await the voters, fastest first, whose votes of that size arrive within the slack."""
+        """Await the voters whose votes, if they have that size, arrive within the slack."""
         # The leader asks for the fragments of a vote that waits much longer.
         start_time, max_seconds = self._burst.start_time, self._timing.ping_interval_seconds
         slice_bytes = compute_slice_bytes(slices)
         if self._clock.now >= start_time + max_seconds or slice_bytes > MAX_SHARED_SLICE_BYTES:
             return
-        delegates, get_rate = (
-            self._get_delegates(slice_bytes),
-            self._epoch.layout.placement.get_rate,
-        )
-        vote_kilobits = 8 * slice_bytes * len(slices) / 1000
-        dispersal_seconds = 8 * fragment_bytes / 1000 / UPLINK_FRACTION / get_rate(self._index)
-        slack = vote_kilobits / min(
-            map(get_rate, filter(self._may_vote, delegates)), default=math.inf
-        )
-        slack -= len(self.dispersals) * dispersal_seconds
-        for voter in sorted(self._list_expected_voters(delegates), key=get_rate, reverse=True):
-            slack -= dispersal_seconds
-            if vote_kilobits / get_rate(voter) > slack:
-                return
-            self._awaited_voters.add(voter)
-            self._deadline = start_time + min(slack, max_seconds)
+        delegates = self._get_delegates(slice_bytes)
+        get_rate, vote_kilobits = self._epoch.layout.placement.get_rate, sum(map(len, slices)) / 125
+        expected = self._list_expected_voters(delegates)
+        min_rate = min((get_rate(v) for v in delegates if v in self._voters), default=math.inf)
+        # The slowest voter's own dispersal follows its upload in any case.
+        vote_count = max(1, len(self.dispersals) + len(expected) - 1)
+        dispersal_seconds = fragment_bytes / 125 / UPLINK_FRACTION / get_rate(self._index)
+        slack = vote_kilobits / min_rate - vote_count * dispersal_seconds
+        self._awaited_voters = {v for v in expected if vote_kilobits / get_rate(v) <= slack}
+        self._deadline = start_time + min(slack, max_seconds)
