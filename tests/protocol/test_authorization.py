@@ -67,11 +67,11 @@ TYPES_BY_ROLES = [
     ),
     (REGISTERED, "ChunkRequest SealedMessage"),
     (SERVERS, "InventoryRequest InventoryReply"),
-    (CELL, "AdmitRequest Upload UploadBase"),
+    (CELL, "AdmitRequest Upload UploadBase UploadPart"),
     (
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts Admission"
-        " LateVoteNotice OffloadedVote"
+        " LateVoteNotice OffloadedVote PartialVoteRequest PartialVoteReply"
         " CellRequest CellClosed CellReply"
         " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal CountIncrement"
         " FragmentsRequest FragmentBatchRequest RestoreRequest TaskResult",

@@ -204,6 +204,12 @@ def request_checkpoint(simulation, operator=0):
     )
 
 
+def begin_checkpoint(simulation):
+    process = simulation.nodes[get_status(simulation, 0).proposer].process
+    process.peer._sequence.attempt._proposer.supervisor.begin_checkpoint()
+    process.request_flush()
+
+
 def abort_attempt(simulation, operator=0):
     attempt = simulation.chain.epoch.attempt
     simulation.request_abort(operator)

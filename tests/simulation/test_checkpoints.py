@@ -17,6 +17,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     abort_attempt,
     admit_votes,
+    begin_checkpoint,
     count_sent_messages,
     get_status,
     join_peers,
@@ -38,12 +39,6 @@ def remove_peer(simulation, peer):
     simulation.request_removal(simulation.nodes[0].process, [peer])
     simulation.wait_until(lambda: peer not in simulation.registered, TIMEOUT_SECONDS, "the removal")
     simulation.stop_peers([peer])
-
-
-def begin_checkpoint(simulation):
-    process = simulation.nodes[get_status(simulation, 0).proposer].process
-    process.peer._sequence.attempt._proposer.supervisor.begin_checkpoint()
-    process.request_flush()
 
 
 def replace_disk(simulation, peer):

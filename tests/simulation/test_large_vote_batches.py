@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from tallynet.protocol.messages.dispersal import StoreFragments, Upload
+from tallynet.protocol.messages.dispersal import StoreFragments, Upload, UploadPart
 from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.protocol.versions import VERSION_8
 from tallynet.simulation.scenario import build_member
@@ -95,10 +95,11 @@ def test_voters_disperse_their_own_votes_if_a_delegate_would_finish_later():
 def test_no_medium_voter_uploads_a_vote_that_its_delegate_would_not_batch(settings):
     simulation, _ = start_cell(MOBILE_RATES[:20], **settings)
     uploads = record_messages(simulation, Upload)
+    parts = record_messages(simulation, UploadPart)
 
     admit_votes(simulation, range(20))
 
-    assert {MOBILE_RATES[voter] for voter, _, _ in uploads} == {THIN}
+    assert {MOBILE_RATES[voter] for voter, _, _ in uploads + parts} == {THIN}
 
 
 @pytest.mark.parametrize("is_silent", [False, True])

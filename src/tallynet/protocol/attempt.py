@@ -29,6 +29,8 @@ from tallynet.protocol.messages.dispersal import (
     LeaseRenewal,
     LeaseRequest,
     OffloadedVote,
+    PartialVoteReply,
+    PartialVoteRequest,
     ReceiptRequest,
     Receipts,
     RoundStatus,
@@ -36,6 +38,7 @@ from tallynet.protocol.messages.dispersal import (
     StoreFragments,
     Upload,
     UploadBase,
+    UploadPart,
     UploadRequest,
 )
 from tallynet.protocol.messages.election import (
@@ -95,6 +98,7 @@ from tallynet.protocol.roles.voter.late_delegates import LateDelegates
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
 from tallynet.protocol.services.dispersal.disperser import Disperser
+from tallynet.protocol.services.dispersal.upload_parts import UploadAssembler
 from tallynet.protocol.services.dispersal.vote_quota import VoteQuota
 from tallynet.protocol.services.membership.change_forwarder import ChangeForwarder
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
@@ -285,10 +289,22 @@ class Attempt:
             self._proposer,
             delivery_seconds,
         )
+        quota = VoteQuota(
+            environment, epoch.settings.probe_count, cell.slice_count, store.fragments
+        )
+        assembler = UploadAssembler(
+            environment,
+            height,
+            cell,
+            height_state.codec,
+            quota,
+            self._disperser,
+            store.fragment_store.read_fragments,
+        )
         self._cell_routing = cell_routing = CellRouting(
             services,
             cell,
-            VoteQuota(environment, epoch.settings.probe_count, cell.slice_count, store.fragments),
+            quota,
             self.voter,
             uploader,
             self._disperser,
@@ -315,6 +331,9 @@ class Attempt:
             Admission: self.voter.handle_admission,
             SlotFree: self.voter.handle_free_slot,
             Upload: cell_routing.handle_upload,
+            UploadPart: assembler.handle_part,
+            PartialVoteRequest: assembler.handle_request,
+            PartialVoteReply: assembler.handle_reply,
             OffloadedVote: self._disperser.handle_offloaded_vote,
             UploadBase: self._disperser.handle_base,
             LateVoteNotice: late_delegates.handle_notice,

@@ -10,7 +10,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.base import Message, TallyMessage
-from tallynet.protocol.messages.dispersal import AdmitRequest, Upload
+from tallynet.protocol.messages.dispersal import AdmitRequest, Upload, UploadPart
 from tallynet.protocol.messages.history import FreshnessRequest
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -49,13 +49,13 @@ class Dispatcher:
         self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
 
     def dispatch_message(self, sender: int, message: Message) -> None:
-        if type(message) is Upload:
+        if type(message) is Upload or type(message) is UploadPart:
             message = self._uploads.renew_upload(sender, message) or message
         if (handler := self._select_handler(sender, message)) is None:
             return
         if sender == self._index or self._authorizer.is_authorized(sender, message):
             handler(sender, message)
-            if type(message) is Upload:
+            if type(message) is Upload or type(message) is UploadPart:
                 self._uploads.record_upload(sender, message)
         elif not (isinstance(message, TallyMessage) and message.height < self._history.height):
             # No error: a correct peer can be late in learning that its role has ended. One that

@@ -28,6 +28,11 @@ _MINIMUM_EXPANSION = 3
 _MAXIMUM_COMPACT_BYTES = 48_000
 
 
+def is_always_systematic(slices: Sequence[bytes]) -> bool:
+    """Return whether the vote is too large for the compact form, with any number of holders."""
+    return max(map(len, slices)) * len(slices) > _MAXIMUM_COMPACT_BYTES
+
+
 def encode_vote_fragments(
     codec: VectorCodec, slices: Sequence[bytes], holder_count: int, vector: Vector | None = None
 ) -> list[bytes]:
@@ -35,7 +40,7 @@ def encode_vote_fragments(
     slice_count, longest_size = len(slices), max(map(len, slices))
     if (
         holder_count >= _MINIMUM_EXPANSION * slice_count > _MINIMUM_EXPANSION
-        and longest_size * slice_count <= _MAXIMUM_COMPACT_BYTES
+        and not is_always_systematic(slices)
     ):
         with contextlib.suppress(DecodeError):  # damaged slices fail where they are counted
             (whole,) = codec.encode_slices(

@@ -22,6 +22,7 @@ class Mark(enum.Enum):
     CLOSED_SET_REBUILT = enum.auto()
     VOTE_RELOADED = enum.auto()
     VOTE_UPLOADED_AGAIN = enum.auto()
+    UPLOAD_RESUMED = enum.auto()
     DELTA_UPLOAD_DECODED = enum.auto()
     BASE_SENT_AHEAD = enum.auto()
     SHARE_TAKEN_OVER = enum.auto()

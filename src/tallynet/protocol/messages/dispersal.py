@@ -95,6 +95,28 @@ class Upload(AttemptMessage, tag=13):
         return sum(map(len, self.slices))
 
 
+class UploadPart(AttemptMessage, tag=196):
+    """Some fragments of the sender's vote, in the systematic form; see upload_parts.py."""
+
+    vote_id: NewVoteId
+    slice_count: Natural
+    fragments: Annotated[dict[Natural, bytes], Meta(min_length=1)]  # by index
+    is_resumed: bool  # an earlier delegate may have given the holders other fragments
+
+
+class PartialVoteRequest(AttemptMessage, tag=197):
+    """From the delegate of a resumed upload. A holder without a fragment of it does not answer."""
+
+    voter: PeerIndex
+    vote_id: VoteId
+
+
+class PartialVoteReply(AttemptMessage, tag=198):
+    voter: PeerIndex
+    vote_id: VoteId
+    fragments: dict[Natural, bytes]  # by index
+
+
 class OffloadedVote(AttemptMessage, tag=132):
     """A vote as one slice, from its delegate. The receiver disperses it unless it is busy."""
 

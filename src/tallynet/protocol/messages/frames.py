@@ -64,7 +64,7 @@ def split_frames(messages: list[Message]) -> list[list[Message]]:
     frames: list[list[Message]] = []
     for message in messages:
         is_measurement = type(message) is Ping and message.payload is not None
-        if not frames or is_measurement or type(message) is RelayChunk:
+        if not frames or is_measurement or type(message) in (RelayChunk, dispersal.UploadPart):
             frames.append([])
         frames[-1].append(message)
     return frames

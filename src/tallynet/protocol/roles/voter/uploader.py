@@ -30,13 +30,17 @@ from tallynet.protocol.placement.delegation import (
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.placement import (
     estimate_upload_seconds,
+    has_low_bandwidth,
 )
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.roles.voter.late_delegates import LateDelegates
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
+from tallynet.protocol.services.dispersal.upload_parts import split_upload
+from tallynet.protocol.versions import VERSION_8
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
+from tallynet.tally.vote_fragments import is_always_systematic
 
 MAX_HEDGED_UPLOAD_COUNT = 2
 # An overload fails all delegates at once, and the leader of a large cell cannot replace them. So
@@ -86,6 +90,8 @@ class Uploader:
         # After a failed delegate: the leader, which reaches each holder that its admission needs.
         self._fallback: int | None = None
         self._upload_count = 0
+        self._stream_count = 0  # of the uploads in parts
+        self._has_version_8 = epoch.settings.cluster_version >= VERSION_8
         self._slice_bytes = 0  # the mean of the vote
         self._cut_off_time: float | None = None  # when it turned to itself, for lack of any holder
         self._awaited_holders: list[int] = []  # of the fragments that a leader has last missed
@@ -161,6 +167,7 @@ class Uploader:
         if is_connected and is_fitting and delegate in self._cell.rule.members:
             self._delegate, self._session, self._upload_count = delegate, previous._session, 1
             self._arrival_time = previous._arrival_time
+            self._stream_count = previous._stream_count
 
     def prepare_upload(self) -> None:
         """Call it on every check while this peer has no vote."""
@@ -213,11 +220,21 @@ class Uploader:
             )
             copy = replace(copy, split=DispersalSplit(delegate, False, lead))
             self._send_copy(pair[1], copy, copy_time)
+        elif upload is full_upload and self._should_stream(delegate, upload, vector):
+            for part in split_upload(upload, self._stream_count):
+                self._outbox.send_message(delegate, part)
+            self._stream_count += 1
         else:
             self._outbox.send_message(delegate, upload)
         for peer in pair:
             self._outbox.send_trailer(peer)
         return upload
+
+    def _should_stream(self, delegate: int, upload: Upload, vector: Vector | None) -> bool:
+        """Without `vector`, the slices are from the disk, so the delegate checks them first."""
+        is_slow = has_low_bandwidth(self._member) and delegate != self._index
+        is_divisible = len(upload.slices) > 1 and is_always_systematic(upload.slices)
+        return self._has_version_8 and is_slow and is_divisible and vector is not None
 
     def _send_copy(self, partner: int, copy: Upload, time: float) -> None:
         if self._clock.now < time:

@@ -133,6 +133,13 @@ class Disperser:
         """Those whose votes this peer has dispersed."""
         return list(self._dispersals)
 
+    @property
+    def absent_holders(self) -> PeerSet:
+        return (self._absent | self._detector.suspected) & self._cell.rule.members
+
+    def has_vote(self, voter: int, vote_id: VoteId) -> bool:
+        return voter in self._dispersals and self._dispersals[voter].vote_id == vote_id
+
     def stop_sending(self) -> None:
         self._sender.is_ended = True
 
@@ -175,6 +182,26 @@ class Disperser:
             self._clock.schedule_check(self._clock.now)
         else:
             self.check_timeouts()
+
+    def forward_fragments(self, dispersal: Dispersal, indices: list[int]) -> None:
+        """Send those of a vote that is still being uploaded."""
+        self._queue_fragments(dispersal, indices)
+        self._sender.check_timeouts()
+
+    def complete_dispersal(
+        self, dispersal: Dispersal, slices: list[bytes], delivered: Mapping[int, bytes]
+    ) -> None:
+        """Send the fragments of that vote, except those that are `delivered` to present holders."""
+        voter, cell, absent = dispersal.voter, self._cell, self.absent_holders
+        dispersal.fragments = build_fragments(self._codec, cell, dispersal.vote_id, slices)
+        self._on_vote(voter, dispersal.vote_id, dispersal.fragments)
+        self._dispersals[voter] = dispersal
+        indices = [
+            index
+            for index, fragment in enumerate(dispersal.fragments)
+            if delivered.get(index) != fragment or cell.holders[index] in absent
+        ]
+        self.forward_fragments(dispersal, indices)
 
     def handle_upload(self, sender: int, upload: Upload) -> None:
         if (previous := self._dispersals.get(sender)) is not None and self._is_queued(previous):
@@ -223,7 +250,7 @@ class Disperser:
         voter, vote_id, cell = upload.voter, upload.vote_id, self._cell
         if voter not in cell.voters or len(upload.slices) != cell.slice_count:
             raise RemoteProtocolError(f"the vote of phone {voter} does not fit cell {cell.index}")
-        if (previous := self._dispersals.get(voter)) is not None and previous.vote_id == vote_id:
+        if self.has_vote(voter, vote_id):
             return  # the leader asks for any fragment that is missing
         is_own = gateway == self._index
         if not is_own and decode_vote(self._codec, upload.slices, vote_id) is None:
@@ -358,11 +385,10 @@ class Disperser:
 
     def _queue_fragments(self, dispersal: Dispersal, indices: Collection[int]) -> None:
         """Whoever sends the last fragment also sends the standbys their slices."""
-        cell, sender = self._cell, self._sender
-        absent = (self._absent | self._detector.suspected) & cell.rule.members
+        cell, sender, absent = self._cell, self._sender, self.absent_holders
         substitutes = [item for item in _list_substitutes(cell, absent) if item[0] in indices]
         # A large fragment goes only to the substitute of a holder that the leader misses.
-        is_large = substitutes and not is_worth_batching(dispersal.fragments)
+        is_large = substitutes and not is_worth_batching([dispersal.fragments[i] for i in indices])
         skipped = {i for i, _ in substitutes if is_large and cell.holders[i] in self._absent}
         dispersal.unsent_indices |= skipped
         for index in indices:
