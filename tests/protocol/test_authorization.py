@@ -67,7 +67,7 @@ TYPES_BY_ROLES = [
     ),
     (REGISTERED, "ChunkRequest SealedMessage"),
     (SERVERS, "InventoryRequest InventoryReply"),
-    (CELL, "AdmitRequest Upload UploadBase UploadPart"),
+    (CELL, "AdmitRequest Upload UploadBase UploadPart EarlyLeaseRenewal"),
     (
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts Admission"

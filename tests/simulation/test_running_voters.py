@@ -19,6 +19,7 @@ KINDS = {
     "intermittent": {"is_intermittent": True},
 }
 LATE_SECONDS = 24  # after the quorum; the straggler timeout is 30 s
+EARLY_LEASE_SECONDS = 60  # from a decision until a voter has sent its last message about that lease
 
 
 def find_server(simulation, voter):
@@ -27,10 +28,16 @@ def find_server(simulation, voter):
     return phone.list_gateways()[0] if phone else get_status(simulation, voter).cell_leader
 
 
-def start_with_late_voter(kind="outbound_only", server_count=8):
-    """Return a simulation and its last peer."""
-    members = [*map(build_member, range(server_count)), build_member(server_count, **KINDS[kind])]
-    return start_network(members, FIXED_RATES), server_count
+@pytest.fixture(params=[0, EARLY_LEASE_SECONDS], ids=["early_lease", "idle"])
+def start_with_late_voter(request):
+    def start_simulation(kind="outbound_only", server_count=8):
+        """Return a simulation and its last peer."""
+        voter = build_member(server_count, **KINDS[kind])
+        simulation = start_network([*map(build_member, range(server_count)), voter], FIXED_RATES)
+        simulation.scheduler.advance_time(request.param)
+        return simulation, server_count
+
+    return start_simulation
 
 
 def assert_late_vote_counts(simulation, voter, seconds):
@@ -41,7 +48,7 @@ def assert_late_vote_counts(simulation, voter, seconds):
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_reset_long_after_the_first_vote_excludes_no_voter(kind):
+def test_reset_long_after_the_first_vote_excludes_no_voter(start_with_late_voter, kind):
     simulation, voter = start_with_late_voter(kind)
     admit_votes(simulation, range(voter))
     simulation.scheduler.advance_time(5)
@@ -51,7 +58,7 @@ def test_reset_long_after_the_first_vote_excludes_no_voter(kind):
 
 
 @pytest.mark.parametrize("kind", ["outbound_only", "intermittent"])
-def test_reset_that_only_the_leader_sees_excludes_no_voter(kind):
+def test_reset_that_only_the_leader_sees_excludes_no_voter(start_with_late_voter, kind):
     simulation, voter = start_with_late_voter(kind)
     admit_votes(simulation, range(voter))
     simulation.scheduler.advance_time(3)
@@ -64,7 +71,9 @@ def test_reset_that_only_the_leader_sees_excludes_no_voter(kind):
 
 
 @pytest.mark.parametrize("idle_seconds", [0, 60])
-def test_leader_that_returns_from_a_power_loss_waits_for_an_idle_voter(idle_seconds):
+def test_leader_that_returns_from_a_power_loss_waits_for_an_idle_voter(
+    start_with_late_voter, idle_seconds
+):
     simulation, voter = start_with_late_voter()
     leader = get_status(simulation, voter).cell_leader
     simulation.network.transports[leader].is_silent = True
@@ -76,7 +85,9 @@ def test_leader_that_returns_from_a_power_loss_waits_for_an_idle_voter(idle_seco
     assert_late_vote_counts(simulation, voter, LATE_SECONDS)
 
 
-def test_fourth_leader_waits_for_an_idle_voter_after_three_power_losses_and_a_reboot():
+def test_fourth_leader_waits_for_an_idle_voter_after_three_power_losses_and_a_reboot(
+    start_with_late_voter,
+):
     simulation, voter = start_with_late_voter(server_count=12)
     simulation.scheduler.advance_time(20)  # the voter has no ping outstanding
     epoch = simulation.chain.epoch
@@ -89,11 +100,11 @@ def test_fourth_leader_waits_for_an_idle_voter_after_three_power_losses_and_a_re
     assert_late_vote_counts(simulation, voter, LATE_SECONDS)
 
 
-def test_voter_whose_tally_read_has_evicted_its_link_is_waited_for():
+def test_voter_whose_tally_read_has_evicted_its_link_is_waited_for(start_with_late_voter):
     simulation, voter = start_with_late_voter(server_count=90)
     transport = simulation.network.transports[voter]
     run_round(simulation, range(voter + 1))
-    simulation.scheduler.advance_time(3)
+    simulation.scheduler.advance_time(EARLY_LEASE_SECONDS)
     read_tally(simulation, voter, 1)
     for peer in range(voter):  # a read of a large tally opens as many connections
         transport.connect_peer(peer)

@@ -4,12 +4,13 @@ The times are virtual, and are those that docs/guarantees.md states.
 """
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.dispersal import LeaseRenewal, LeaseRequest
+from tallynet.protocol.messages.dispersal import EarlyLeaseRenewal, LeaseRenewal, LeaseRequest
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -28,12 +29,19 @@ from tests.simulation.support import (
 
 SERVERS, VOTER = range(8), 8
 KINDS = [{"accepts_inbound": False}, {"is_intermittent": True}]
+IDLE_SECONDS = 60  # after which a voter has no early lease
 
 
-def start_with_late_voter(kind=KINDS[0]):
+def start_idle_network(idle_seconds, kind=KINDS[0]):
     members = [*map(build_member, SERVERS), build_member(VOTER, **kind)]
     simulation = start_network(members, replace(FIXED_RATES, membership_delay_seconds=1))
+    simulation.scheduler.advance_time(idle_seconds)
     return simulation, get_status(simulation, VOTER).cell_leader
+
+
+@pytest.fixture(params=[0, IDLE_SECONDS], ids=["early_lease", "idle"])
+def start_with_late_voter(request):
+    return partial(start_idle_network, request.param)
 
 
 def wait_for_close(simulation, timeout_seconds):
@@ -47,7 +55,7 @@ def wait_for_close(simulation, timeout_seconds):
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_cell_closes_10_seconds_after_the_last_message_of_a_voter(kind):
+def test_cell_closes_10_seconds_after_the_last_message_of_a_voter(start_with_late_voter, kind):
     simulation, _ = start_with_late_voter(kind)
     admit_votes(simulation, SERVERS)
     simulation.scheduler.advance_time(3)
@@ -55,7 +63,7 @@ def test_cell_closes_10_seconds_after_the_last_message_of_a_voter(kind):
     wait_for_close(simulation, 10.6)
 
 
-def start_outage_after_announcement(submit_delay_seconds):
+def start_outage_after_announcement(start_with_late_voter, submit_delay_seconds):
     """The leader gets the announcement of a voter that has a lease, and no holder its vote."""
     simulation, leader = start_with_late_voter()
     admit_votes(simulation, SERVERS)
@@ -69,22 +77,26 @@ def start_outage_after_announcement(submit_delay_seconds):
     return simulation, simulation.cut_off_peers([VOTER])
 
 
-def test_cell_closes_10_seconds_after_the_announcement_of_a_voter_with_a_lease():
-    simulation, _ = start_outage_after_announcement(3)
+def test_cell_closes_10_seconds_after_the_announcement_of_a_voter_with_a_lease(
+    start_with_late_voter,
+):
+    simulation, _ = start_outage_after_announcement(start_with_late_voter, 3)
     wait_for_close(simulation, 10.6)
     assert VOTER not in simulation.wait_for_round(1, 60).counted
 
 
 @pytest.mark.parametrize("submit_delay_seconds", [2.1, 2.4, 2.7, 3.0])
-def test_outage_of_6_seconds_during_the_upload_excludes_no_voter(submit_delay_seconds):
-    simulation, cut = start_outage_after_announcement(submit_delay_seconds)
+def test_outage_of_6_seconds_during_the_upload_excludes_no_voter(
+    start_with_late_voter, submit_delay_seconds
+):
+    simulation, cut = start_outage_after_announcement(start_with_late_voter, submit_delay_seconds)
     simulation.scheduler.advance_time(6)
     simulation.network.remove_cut(cut)
 
     assert VOTER in simulation.wait_for_round(1, 60).counted
 
 
-def test_cell_closes_16_seconds_after_the_first_vote_without_a_lease():
+def test_cell_closes_16_seconds_after_the_first_vote_without_a_lease(start_with_late_voter):
     simulation, _ = start_with_late_voter()
     simulation.cut_off_peers([VOTER])
     submit_votes(simulation, SERVERS)
@@ -93,7 +105,9 @@ def test_cell_closes_16_seconds_after_the_first_vote_without_a_lease():
 
 @pytest.mark.parametrize("has_lease", [True, False])
 @pytest.mark.parametrize("fault", ["cut", "restart", "checkpoint"])
-def test_wait_does_not_begin_again_with_another_leader_or_height(fault, has_lease):
+def test_wait_does_not_begin_again_with_another_leader_or_height(
+    start_with_late_voter, fault, has_lease
+):
     # The poll before a checkpoint would itself wait for a silent acceptor.
     simulation, leader = start_with_late_voter(KINDS[fault == "checkpoint"])
     if not has_lease:
@@ -119,7 +133,9 @@ def test_wait_does_not_begin_again_with_another_leader_or_height(fault, has_leas
 @pytest.mark.parametrize("has_reset", [True, False])
 @pytest.mark.parametrize("start_seconds", [0, 2.1, 2.4, 2.7, 3.0])
 @pytest.mark.parametrize("outage_seconds", [0.2, 2, 4, 6])
-def test_outage_of_up_to_6_seconds_excludes_no_voter(outage_seconds, start_seconds, has_reset):
+def test_outage_of_up_to_6_seconds_excludes_no_voter(
+    start_with_late_voter, outage_seconds, start_seconds, has_reset
+):
     simulation, leader = start_with_late_voter()
     admit_votes(simulation, SERVERS)
     simulation.scheduler.advance_time(start_seconds)
@@ -134,7 +150,9 @@ def test_outage_of_up_to_6_seconds_excludes_no_voter(outage_seconds, start_secon
 
 
 @pytest.mark.parametrize("start_seconds", range(20, 30))
-def test_outage_of_6_seconds_that_begins_before_the_leases_excludes_no_voter(start_seconds):
+def test_outage_of_6_seconds_that_begins_before_the_leases_excludes_no_voter(
+    start_with_late_voter, start_seconds
+):
     simulation, leader = start_with_late_voter()
     admit_votes(simulation, SERVERS[:2])
     simulation.scheduler.advance_time(start_seconds)
@@ -150,7 +168,9 @@ def test_outage_of_6_seconds_that_begins_before_the_leases_excludes_no_voter(sta
 
 @pytest.mark.parametrize("has_lease", [True, False])
 @pytest.mark.parametrize("idle_seconds", range(0, 10, 2))
-def test_lost_leader_and_a_silent_reset_at_its_standby_exclude_no_voter(idle_seconds, has_lease):
+def test_lost_leader_and_a_silent_reset_at_its_standby_exclude_no_voter(
+    start_with_late_voter, idle_seconds, has_lease
+):
     simulation, leader = start_with_late_voter()
     simulation.scheduler.advance_time(idle_seconds)
     voters = [peer for peer in SERVERS if peer != leader]
@@ -168,7 +188,7 @@ def test_lost_leader_and_a_silent_reset_at_its_standby_exclude_no_voter(idle_sec
     assert VOTER in run_round(simulation, [VOTER]).counted
 
 
-def test_leader_waits_for_a_voter_that_addresses_only_its_backup():
+def test_leader_waits_for_a_voter_that_addresses_only_its_backup(start_with_late_voter):
     simulation, leader = start_with_late_voter()
     admit_votes(simulation, SERVERS)
     simulation.scheduler.advance_time(2)
@@ -224,7 +244,7 @@ def test_refuted_report_of_absent_voters_does_not_delay_the_close():
     wait_for_close(simulation, FIXED_RATES.close_delay_seconds / 2)
 
 
-def test_request_has_a_valid_age_after_the_clock_has_jumped_back():
+def test_request_has_a_valid_age_after_the_clock_has_jumped_back(start_with_late_voter):
     simulation, _ = start_with_late_voter()
     admit_votes(simulation, SERVERS)
     simulation.scheduler.advance_time(1)
@@ -238,3 +258,60 @@ def test_request_has_a_valid_age_after_the_clock_has_jumped_back():
     simulation.scheduler.advance_time(1)
 
     assert {request.age_seconds for sender, _, request in requests if sender == backup} == {0}
+
+
+@pytest.mark.parametrize("loses_leader", [False, True])
+def test_cell_closes_13_seconds_after_the_last_renewal_of_an_early_lease(loses_leader):
+    simulation, leader = start_idle_network(idle_seconds=10)
+    renewals = record_messages(simulation, EarlyLeaseRenewal)
+    simulation.wait_until(lambda: renewals, 5, "a renewal")
+    simulation.scheduler.advance_time(0.1)
+    simulation.cut_off_peers([VOTER])
+    expiry = simulation.scheduler.now + 13
+    simulation.scheduler.advance_time(2)
+    admit_votes(simulation, SERVERS)
+    if loses_leader:
+        simulation.cut_off_peers([leader])
+
+    simulation.wait_for_round(1, expiry + 1 - simulation.scheduler.now)
+
+    assert simulation.scheduler.now > expiry - 0.5
+
+
+@pytest.mark.parametrize("has_reset", [True, False])
+@pytest.mark.parametrize("idle_seconds", [10, 10.9, 11.8, 12.7, 13.6, *range(36, 54, 2)])
+def test_outage_of_6_seconds_excludes_no_voter_with_an_early_lease(idle_seconds, has_reset):
+    simulation, leader = start_idle_network(idle_seconds)
+    cut = simulation.cut_off_peers([VOTER])
+    if has_reset:
+        simulation.network.fail_connection(leader, VOTER)
+    submit_votes(simulation, SERVERS)
+    simulation.scheduler.advance_time(6)
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(18)
+
+    assert VOTER in run_round(simulation, [VOTER]).counted
+
+
+def test_early_lease_does_not_expire_while_its_leader_is_cut_off():
+    simulation, leader = start_idle_network(idle_seconds=10)
+    voter_cut = cut_links(simulation, [leader], [VOTER])
+    cut = simulation.cut_off_peers([leader])
+    simulation.scheduler.advance_time(20)
+    simulation.network.remove_cut(cut)
+    admit_votes(simulation, SERVERS)
+    simulation.scheduler.advance_time(8)
+    simulation.network.remove_cut(voter_cut)
+
+    assert VOTER in run_round(simulation, [VOTER]).counted
+
+
+def test_idle_voter_sends_nothing_about_its_early_lease_after_60_seconds():
+    simulation, _ = start_idle_network(idle_seconds=0)
+    counts = count_sent_messages(simulation)
+    simulation.scheduler.advance_time(IDLE_SECONDS)
+    assert 0 < counts.pop(EarlyLeaseRenewal) <= 3 * 13
+
+    simulation.scheduler.advance_time(100)
+
+    assert not counts[EarlyLeaseRenewal]

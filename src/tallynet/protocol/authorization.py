@@ -286,6 +286,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     dispersal.AdmitRequest: Sender.is_cell_voter,
     dispersal.LeaseRequest: Sender.is_cell_leader,
     dispersal.LeaseRenewal: Sender.is_cell_leader_or_named_voter,
+    dispersal.EarlyLeaseRenewal: Sender.is_cell_voter,
     dispersal.Upload: Sender.is_cell_voter,
     dispersal.UploadBase: Sender.is_cell_voter,
     dispersal.UploadPart: Sender.is_cell_voter,

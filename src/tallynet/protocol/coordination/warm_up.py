@@ -1,5 +1,7 @@
 """Prepares the roles and connections of an attempt after the last decision's labels have spread."""
 
+import math
+from collections.abc import Sequence
 from functools import lru_cache, partial
 
 from tallynet.consensus.peer_set import PeerSet
@@ -46,10 +48,9 @@ class WarmUp:
         self._standby_parents = self._epoch.layout.list_standby_parents(self._index)
         self._list_leaders = lru_cache(1)(partial(cell.list_connected_leaders, self._epoch.height))
         self._connections = OutboundConnections(services.environment, services.detector)
-        delay = max(
-            services.environment.identity.timing.warm_up_delay_seconds, 2 * delivery_seconds
-        )
-        self._warm_up_time: float | None = self._clock.now + delay
+        delay = services.environment.identity.timing.warm_up_delay_seconds
+        self._lease_time = self._clock.now + delay  # the next voting may not wait for slow labels
+        self._warm_up_time: float | None = self._clock.now + max(delay, 2 * delivery_seconds)
 
     def request_check(self) -> None:
         """Have an outbound-only voter check its connection to the leader."""
@@ -62,13 +63,15 @@ class WarmUp:
             self._disk.request_sync()
             if self._epoch.height > BOOTSTRAP_HEIGHT:
                 self._warm_up()
-        if self._warm_up_time is None and is_ready:
-            self._ensure_connections(absent | self._detector.refusing)
+        if is_ready and self._clock.check_deadline(self._lease_time):
+            self._lease_time = -math.inf  # a clock can jump back
+            leaders = self._list_leaders(absent | self._detector.refusing)
+            self._leases.check_timeouts(leaders, is_vote_admitted=self._voter.state == "admitted")
+            if self._warm_up_time is None:
+                self._ensure_connections(leaders)
 
-    def _ensure_connections(self, absent: PeerSet) -> None:
+    def _ensure_connections(self, leaders: Sequence[int]) -> None:
         """Leaders wait for a voter that they reach, and the standby parent brings the result."""
-        leaders = self._list_leaders(absent)
-        self._leases.check_timeouts(leaders, is_vote_admitted=self._voter.state == "admitted")
         if self._voter.state != "admitted":
             self._connections.ensure_leader_connections(leaders)
         if self._voter.state != "none":

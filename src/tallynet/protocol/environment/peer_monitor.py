@@ -96,6 +96,8 @@ class PeerMonitor:
         self._estimate_queue_seconds = estimate_queue_seconds
         self._upload_end_time = -math.inf  # until then, each ping waits behind this peer's data
         self._answered_time = -math.inf  # when the latest request that has an answer was sent
+        self._message_time = -math.inf  # of the last one from any peer
+        self.isolation_end_time = -math.inf  # the same, after a gap that causes a suspicion
         self._lagging = LaggingPeers(environment, get_height())
         self._has_labels = True  # whether this peer has those of the last final round
         self._reported = NO_PEERS  # suspected by others
@@ -340,6 +342,10 @@ class PeerMonitor:
     def handle_message(self, sender: int, message: Message) -> None:
         """Call it for each message, before the message's handler."""
         health = self._table.ensure_record(sender)
+        now, timing = self._clock.now, self._timing
+        if now > self._message_time + timing.ping_interval_seconds + timing.ping_timeout_seconds:
+            self.isolation_end_time = now
+        self._message_time = now
         if self._outage.first_ping_time < math.inf:
             self._outage.record_message()
         self._lagging.record_message(health, message, self._has_labels)

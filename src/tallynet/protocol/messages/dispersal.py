@@ -48,6 +48,12 @@ class LeaseRenewal(AttemptMessage, tag=35):
     interval_seconds: Natural
 
 
+class EarlyLeaseRenewal(AttemptMessage, tag=217):
+    """From a voter that has had no `LeaseRequest`. With an interval of 0, its lease has ended."""
+
+    interval_seconds: Natural
+
+
 class SlotFree(AttemptMessage, tag=62):
     """The cell has no admitted vector of the receiver, and none that it is about to admit."""
 

@@ -5,6 +5,9 @@ heartbeat. So near the quorum, the leader asks the missing voters for a *lease*.
 every second with all its connected leaders, which also exposes a broken connection. A voter is
 awaited for `outage_timeout_seconds` after its last renewal.
 
+A short voting ends soon after that request. So at the start of an attempt, each voter also
+holds an *early* lease, which it renews unasked and less often.
+
 The state belongs to an attempt, and outlives a checkpoint. See journal/decisions/voter-leases.md.
 """
 
@@ -17,8 +20,19 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import PendingRequest
-from tallynet.protocol.messages.dispersal import AdmitRequest, LeaseRenewal, LeaseRequest
+from tallynet.protocol.messages.dispersal import (
+    AdmitRequest,
+    EarlyLeaseRenewal,
+    LeaseRenewal,
+    LeaseRequest,
+)
 from tallynet.protocol.placement.placement import estimate_upload_seconds
+from tallynet.protocol.versions import VERSION_8
+
+# They last 44 s from the warm-up, and quadruple the messages that an idle voter sends.
+EARLY_RENEWAL_COUNT = 11
+# A leader that misses the end of an early lease would take the idle voter for a vanished one.
+END_NOTICE_COUNT = 2
 
 
 class VoterLeases:
@@ -40,10 +54,13 @@ class VoterLeases:
         self._attempt_time = self._clock.now
         self._start_time = math.inf  # when a leader of the cell first requested leases
         self._due_times: dict[int, float] = {}  # by voter: of its next renewal
+        self._early_due_times: dict[int, float] = {}  # the same for the early leases
         self._renewing_voters: set[int] = set()
         self._request = PendingRequest(self._detector)
         self._informed_sessions: dict[int, int] = {}  # by leader that has been sent `_start_time`
         self._renewal_time = -math.inf  # of this peer's next renewal
+        self._early_renewal_time, self._early_renewal_count = -math.inf, 0
+        self._notice_counts: dict[int, int] = {}  # by leader with this peer's early lease: to send
 
     def handle_new_height(self) -> None:
         if self._attempt != (self._history.epoch.round_number, self._history.epoch.attempt):
@@ -68,11 +85,14 @@ class VoterLeases:
 
     def find_expiry(self, voter: int) -> float | None:
         """Return None without a lease. A restart, which ends it, shows as a later message."""
-        due_time = self._due_times.get(voter)
-        interval = self._timing.compute_renewal_interval(0)
-        if due_time is None or self._detector.was_heard_since(voter, due_time + interval):
-            return None
-        return due_time - interval + self._timing.outage_timeout_seconds
+        detector, interval = self._detector, self._timing.compute_renewal_interval(0)
+        early_time = self._early_due_times.get(voter, -math.inf)
+        if early_time <= detector.isolation_end_time:  # this peer may have missed the renewals
+            early_time = -math.inf
+        for due_time in (self._due_times.get(voter, -math.inf), early_time):
+            if not detector.was_heard_since(voter, due_time + interval):
+                return due_time - interval + self._timing.outage_timeout_seconds
+        return None
 
     def request_leases(self, voters: PeerSet) -> None:
         """Call it on every tick of a leader that awaits `voters`, once the quorum is near."""
@@ -92,8 +112,12 @@ class VoterLeases:
         """`leaders` are those to which the cell's outbound-only voters stay connected."""
         if self._is_dialable and self.get_start_time() < math.inf:
             self._inform_leaders(leaders)
-        elif not (self._is_dialable or is_vote_admitted) and self._start_time < math.inf:
+        elif self._is_dialable or is_vote_admitted:
+            return
+        elif self._start_time < math.inf:
             self._renew_lease(leaders)
+        elif self._history.epoch.settings.cluster_version >= VERSION_8:
+            self._renew_early_lease(leaders)
 
     def handle_request(self, sender: int, request: LeaseRequest) -> None:
         self._start_time = min(self._start_time, self._clock.now - request.age_seconds)
@@ -103,6 +127,12 @@ class VoterLeases:
         self._extend_lease(renewal.voter, renewal.interval_seconds)
         if sender == renewal.voter:
             self._renewing_voters.add(sender)
+
+    def handle_early_renewal(self, voter: int, renewal: EarlyLeaseRenewal) -> None:
+        if renewal.interval_seconds:
+            self._early_due_times[voter] = self._clock.now + renewal.interval_seconds
+        else:
+            self._early_due_times.pop(voter, None)
 
     def handle_announcement(self, voter: int, request: AdmitRequest, leader: int | None) -> None:
         """A voter with a pending vote pings its leader or renews, but its upload can delay that.
@@ -146,6 +176,23 @@ class VoterLeases:
         renewal = LeaseRenewal(self._history.height, self._index, math.ceil(interval))
         for peer in leaders:
             self._outbox.send_message(peer, renewal)
+
+    def _renew_early_lease(self, leaders: Sequence[int]) -> None:
+        """End it with each peer that is no longer among `leaders`, and at last with all."""
+        now, interval = self._clock.now, self._timing.ping_timeout_seconds
+        if self._early_renewal_count >= EARLY_RENEWAL_COUNT:
+            leaders = ()
+        counts = self._notice_counts
+        if not (leaders or counts) or not self._clock.check_deadline(self._early_renewal_time):
+            return
+        self._early_renewal_time = now + interval
+        self._early_renewal_count += 1
+        self._clock.schedule_check(self._early_renewal_time)
+        self._notice_counts = {peer: count - 1 for peer, count in counts.items() if count > 1}
+        self._notice_counts |= dict.fromkeys(leaders, END_NOTICE_COUNT)
+        for peer in dict.fromkeys([*leaders, *counts]):
+            seconds = math.ceil(interval) if peer in leaders else 0
+            self._outbox.send_message(peer, EarlyLeaseRenewal(self._history.height, seconds))
 
     def _send_request(self, peer: int) -> None:
         age_seconds = max(0, int(self._clock.now - self._start_time))  # a clock can jump back
