@@ -81,7 +81,7 @@ class Voter:
         self._pending_request = PendingRequest(detector)
         self._is_answered = self.is_listed
         self._is_admission_synced = self.admitted_id is not None  # by an earlier process
-        self._is_slot_free = False  # according to the cell's leader
+        self._is_slot_free = self._is_sealed = False  # according to the cell's leader
         # The leader that answered last, its session, and until when it is not asked again.
         self._answer: tuple[int, int, float] | None = None
         self._absent = NO_PEERS  # according to the cell's leader
@@ -199,6 +199,8 @@ class Voter:
     def add_active_leader(self, leader: int, status: RoundStatus) -> None:
         """The first candidate that this peer reaches may itself reach too few holders."""
         self._active_leaders |= PeerSet.from_indices([leader])
+        if status.is_sealed and not self._is_sealed:  # the backoff could outlast the cell's wait
+            self._is_sealed, self._pending_request = True, PendingRequest(self._detector)
         count = status.progress.reachable_count
         if status.is_blocked or (count is not None and count < self._decision_quorum):
             self._denial_times.setdefault(leader, self._clock.now)
