@@ -333,6 +333,21 @@ def test_slow_replacement_neither_leads_nor_stands_by():
     assert not cell.slow_holders.intersection([cell.get_first_leader(2), *standbys])
 
 
+def test_fast_holders_stand_by_although_they_are_fewer_than_the_slices():
+    members = tuple(build_member(i, uplink_kbps=UPLINKS_KBPS[i % 10]) for i in range(125))
+    registry = Registry(members)
+    placement = Placement(DEFAULT_SETTINGS, registry, registry.indices, PLACEMENT_VERSION)
+    (cell,) = Layout(DEFAULT_SETTINGS, placement, registry.indices).cells
+    absent = PeerSet.from_indices(cell.holders[::3])
+    substitutes = [
+        cell.list_slice_holders(index, absent)[0] for index in range(0, cell.slice_count, 3)
+    ]
+
+    assert cell.high_bandwidth_count < cell.slice_count
+    assert {members[peer].uplink_kbps for peer in substitutes} == {max(UPLINKS_KBPS)}
+    assert max(Counter(substitutes).values()) <= 3
+
+
 def test_overstated_hint_does_not_draw_most_votes_to_one_delegate():
     members = tuple(
         Member(i, b"", "", 0, UPLINKS_KBPS[i % 10] if i else 50_000) for i in range(120)

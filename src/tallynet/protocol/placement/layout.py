@@ -43,6 +43,8 @@ SOURCE_ROTATION_SECONDS = 120
 # If all of them fall silent at once, the cell's idle outbound-only voters notice nothing, and the
 # next leader waits for them until the straggler timeout.
 CONNECTED_LEADER_COUNT = 3
+# With 4, a loss of 30% of 1,000 peers leaves some slice to a slower holder in two cases of three.
+FAST_STANDBY_COUNT = 8
 
 
 def get_proposer_offset(placement: Placement, height: int) -> int:
@@ -77,6 +79,7 @@ class Cell:
     slow_holders: frozenset[int]  # at high-bandwidth indices, for lack of faster peers
     other_servers: tuple[int, ...]  # those of `other_voters` that accept connections
     demoted: PeerSet = NO_PEERS  # see `Decision.demoted`
+    has_slow_parity: bool = False  # see `Placement.has_slow_parity`
     # The last result of `iterate_leaders`, by rotation. Several roles read it in every check.
     _leaders: dict[int, tuple[int, ...]] = field(default_factory=dict, init=False, repr=False)
 
@@ -150,8 +153,9 @@ class Cell:
 
         If there are more high-bandwidth holders than slices, each is the first standby of at most
         one slice, and the second of another: a slower one needs half a second more to send its
-        count. The next steps are `slice_count` long, so that they differ between slices. They skip
-        the leaders, which receive enough.
+        count. If there are fewer, they still precede slower parity holders, which would also need
+        new connections for a restore. The next steps are `slice_count` long, so that they differ
+        between slices. They skip the leaders, which receive enough.
         """
         holders, count = self.holders, len(self.holders)
         leaders = range(self.high_bandwidth_count - self.leader_count, self.high_bandwidth_count)
@@ -160,6 +164,9 @@ class Cell:
             standbys = [(fragment_index + k * self.slice_count) % leaders.start for k in (1, 2)]
             standbys.sort(key=lambda position: holders[position] in self.slow_holders)
             positions += [position for position in standbys if position != fragment_index]
+        elif fragment_index < self.slice_count and self.has_slow_parity:
+            draws = (mix_integers(fragment_index, k) for k in range(FAST_STANDBY_COUNT))
+            positions = [*dict.fromkeys([fragment_index, *(i % leaders.start for i in draws)])]
         steps = range(fragment_index, fragment_index + count, self.slice_count)[1:]
         positions += [i % count for i in steps if i % count not in (*leaders, *positions)]
         yield from (holders[position] for position in positions)
@@ -241,6 +248,7 @@ class LazyCells:
             placement.find_slow_peers(holders[: placement.high_bandwidth_count]),
             tuple(peer for peer in others if peer in placement.servers),
             self._demoted,
+            placement.has_slow_parity(holders),
         )
 
 

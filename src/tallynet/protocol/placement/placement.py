@@ -49,7 +49,8 @@ PROPOSER_COUNT = 4  # the last workers propose in turn, and have no task while t
 SPARE_PERCENT = 10  # of the relays: so many equally fast peers can replace unreachable workers
 # The rules for a new placement. Version 0, of formats 1 to 3, has no minimum size of a cell.
 # Versions 0 and 1 rank the phones of `Registry.table` like acceptors.
-# Versions 0 to 2, of cluster version 7, can have less parity than the tolerated loss requires.
+# Versions 0 to 2, of cluster version 7, can have less parity than the tolerated loss requires,
+# and slow parity holders as the standbys of slices.
 PLACEMENT_VERSION = 3
 PLACEMENT_VERSION_OF_CLUSTER_7 = 2
 # A majority of a smaller cell does not survive one lost disk.
@@ -217,6 +218,13 @@ class Placement:
         rates = [self.get_rate(peer) for peer in peers]
         median = sorted(rates)[len(rates) // 2]
         return frozenset(p for p, rate in zip(peers, rates, strict=True) if 2 * rate <= median)
+
+    def has_slow_parity(self, holders: Sequence[int]) -> bool:
+        """Return whether the first parity holder has at most half of a high-bandwidth rate."""
+        if self.version < 3 or self.slice_count >= len(holders):
+            return False
+        median = holders[min(self.high_bandwidth_count, len(holders)) // 2]
+        return 2 * self.get_rate(holders[self.slice_count]) <= self.get_rate(median)
 
     def _interleave_cells(self, holders: Indices) -> Indices:
         """Order `holders` by fragment index, with the leaders last.
