@@ -239,7 +239,9 @@ def test_second_upload_skips_a_delegate_that_is_silent_too():
     assert [destination for _, destination, _ in uploads] == [first, third]
 
 
-def test_large_rebuilds_are_spread_over_the_holders():
+def test_large_rebuilds_are_spread_over_the_holders_by_their_rates(monkeypatch):
+    """One vote takes a holder's uplink longer than `GROUP_UPLOAD_SECONDS`."""
+    monkeypatch.setattr("tallynet.protocol.placement.rebuilders.GROUP_UPLOAD_SECONDS", 0)
     members = [build_member(index, 5_000 if index % 4 == 0 else 1_000) for index in range(48)]
     simulation, cell, voters = start_voting(members)
     admit_votes(simulation, voters)
@@ -249,7 +251,8 @@ def test_large_rebuilds_are_spread_over_the_holders():
 
     rebuilds = {(sender, request.voter) for sender, _, request in fetches}
     assert len(rebuilds) == 16
-    assert max(Counter(sender for sender, _ in rebuilds).values()) <= 2
+    counts = Counter(sender for sender, _ in rebuilds)
+    assert all(1_000 * count <= members[peer].uplink_kbps for peer, count in counts.items())
 
 
 def start_network_with_chunks(chunk_seconds=0.0):

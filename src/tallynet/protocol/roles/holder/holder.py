@@ -63,6 +63,7 @@ class Holder:
         self._unlisted = cell.voters - store.epoch.ledger.voters
         self._store = store
         self._runner = state.runner
+        self._reconstruction = state.reconstruction
         self._acceptor = acceptor
         self._report_degraded_height = report_degraded_height
         self._states = CellStateCache()
@@ -125,6 +126,7 @@ class Holder:
 
     def handle_fragments(self, sender: int, message: StoreFragments) -> None:
         self._store.add_fragments(message.fragments)
+        self._reconstruction.record_disperser(sender, message.fragments)
         self._reporter.add_fragments(message.fragments)
         self._report_last_votes()
 

@@ -36,6 +36,12 @@ from tallynet.protocol.placement.delegation import (
     needs_delegate,
 )
 from tallynet.protocol.placement.layout import Cell, rotate_items
+from tallynet.protocol.placement.placement import MAX_KBPS
+from tallynet.protocol.placement.rebuilders import (
+    GROUP_UPLOAD_SECONDS,
+    iterate_fragment_sources,
+    iterate_rebuilders,
+)
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.registry import compute_fraction
 from tallynet.protocol.services.tallying.vote_store import VoteStore
@@ -44,7 +50,8 @@ from tallynet.tally.envelope import split_envelope
 from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
 SPARE_FRAGMENT_COUNT = 4
-# One peer fetches at most this much for unfinished rebuilds, or one vote. Later ones wait.
+# One peer fetches at most this much for unfinished rebuilds, or one vote, or at the current height
+# a whole group of votes (placement/rebuilders.py). Later ones wait.
 MAX_REBUILD_BYTES = 400_000
 MAX_BACKGROUND_REBUILD_BYTES = 32_000  # the same for a final round
 
@@ -99,10 +106,12 @@ class FragmentReconstruction:
         self._sources: dict[tuple[int, int], int] = {}
         self._request_times: dict[tuple[int, int], float] = {}  # by (voter, fragment index)
         self._dispersed: dict[tuple[int, VoteId], list[bytes]] = {}  # by (voter, vote id)
+        self._dispersers: dict[int, int] = {}  # by voter: who has last sent a large fragment
         self._restores = defaultdict[int, PendingRequest](
             lambda: PendingRequest(detector)
         )  # by voter
         self._rebuilds: dict[tuple[int, VoteId], Rebuild] = {}
+        self.absent = NO_PEERS  # according to the leader of this peer's cell
 
     @property
     def is_finished(self) -> bool:
@@ -111,6 +120,12 @@ class FragmentReconstruction:
     def add_vote(self, voter: int, vote_id: VoteId, fragments: list[bytes]) -> None:
         """Keep a vote that this peer disperses, so that it need not be rebuilt."""
         self._dispersed[voter, vote_id] = fragments
+
+    def record_disperser(self, sender: int, fragments: list[Fragment]) -> None:
+        """`sender` has the whole votes, and a connection to this peer."""
+        for voter, _, _, data in fragments:
+            if len(data) > MAX_BATCHED_SLICE_BYTES:
+                self._dispersers[voter] = sender
 
     def has_dispersed_vote(self, voter: int, vote_id: VoteId) -> bool:
         return (voter, vote_id) in self._dispersed
@@ -126,6 +141,7 @@ class FragmentReconstruction:
         Once each source has refused or is unreachable, return the holders that have not refused.
         """
         cell, restore = self._store.get_voter_cell(voter), self._restores[voter]
+        unreachable |= self.absent
         current = self._sources.get(key := (voter, self._store.current_height))
         request_time = self._request_times.setdefault((voter, fragment_index), self._clock.now)
         if current is not None and current in restore.answered:
@@ -254,6 +270,10 @@ class FragmentReconstruction:
             return []
         vote_bytes = self._store.estimate_fragment_bytes() * self._epoch.layout.slice_count
         limit = MAX_REBUILD_BYTES if self._store.is_round_open else MAX_BACKGROUND_REBUILD_BYTES
+        member = self._epoch.registry.find_member(self._index)
+        if member is not None and self._epoch.height == self._store.current_height:
+            kbps = min(member.uplink_kbps, MAX_KBPS)  # the votes of a group share their frames
+            limit = max(limit, int(GROUP_UPLOAD_SECONDS * kbps * 1000 / 8))
         return pending[max(1, limit // max(1, vote_bytes)) :]
 
     def _iterate_sources(
@@ -262,25 +282,33 @@ class FragmentReconstruction:
         """Yield the peers that probably have the whole vote, then holders that can rebuild it."""
         epoch, member = self._epoch, self._epoch.registry.members[voter]
         is_small = self._store.estimate_fragment_bytes((voter, vote_id)) <= MAX_BATCHED_SLICE_BYTES
-        has_delegate = voter in get_delegates(epoch.layout, cell, epoch.height)
-        delegates = iterate_delegates(epoch.layout, cell, epoch.height, voter)
-        if not is_small:  # consecutive offsets spread the rebuilds evenly
-            offset = len(cell.voters & PeerSet.from_range(0, voter))
-            first = itertools.islice(delegates, needs_delegate(member, cell))
-            delegates = itertools.chain(first, cell.iterate_holders(offset))
-        candidates = itertools.chain(delegates, self._store.custody.iterate_successors(cell))
-        holders = (peer for peer in candidates if peer not in restore.answered)
-        # A delegate has its votes in memory only. One that lacks a large vote would rebuild it.
+        # A delegate has its votes in memory only.
         is_current = epoch.height == self._store.current_height
+        if is_small:
+            rebuilders = iterate_delegates(epoch.layout, cell, epoch.height, voter)
+        else:
+            rebuilders = self._iterate_rebuilders(cell, voter)
+        candidates = itertools.chain(rebuilders, self._store.custody.iterate_successors(cell))
+        holders = (peer for peer in candidates if peer not in restore.answered)
+        if is_small and is_current and voter in get_delegates(epoch.layout, cell, epoch.height):
+            yield from itertools.islice(holders, 1)
+        elif (disperser := self._dispersers.get(voter)) is not None:
+            yield disperser
+        itself = [] if member.is_intermittent else [voter]  # a phone answers no request
         # A slow voter needs seconds for the handshakes and slices that a mass dropout asks of it.
         is_slow = is_current and not is_small and needs_delegate(member, cell)
-        if is_current and has_delegate and (is_small or is_slow):
-            yield from itertools.islice(holders, 1)
-        itself = [] if member.is_intermittent else [voter]  # a phone answers no request
         if (member.is_dialable and not is_slow) or voter == self._index:
             yield from itself
         yield from holders
         yield from itself  # an outbound-only one may be connected
+
+    def _iterate_rebuilders(self, cell: Cell, voter: int) -> Iterator[int]:
+        """Yield the holders for a large vote. Those of a decided height take one vote at a time."""
+        epoch = self._epoch
+        if epoch.height == self._store.current_height:
+            yield from iterate_rebuilders(epoch.settings, epoch.layout.placement, cell, voter)
+        else:  # consecutive offsets spread the rebuilds evenly
+            yield from cell.iterate_holders(len(cell.voters & PeerSet.from_range(0, voter)))
 
     def _request_fragments(self, rebuild: Rebuild) -> None:
         is_tunneling = rebuild.vote is None and self._request_through_tunnel(rebuild)
@@ -340,6 +368,10 @@ class FragmentReconstruction:
         """Yield the sources of fragments. Each kind follows once none of the last is awaited."""
         search, voter = rebuild.search, rebuild.voter
         holders = rotate_items(rebuild.cell.holders, voter)
+        is_large = self._store.estimate_fragment_bytes() > MAX_BATCHED_SLICE_BYTES
+        if is_large and self._epoch.height == self._store.current_height:
+            placement = self._epoch.layout.placement
+            holders = iterate_fragment_sources(placement, rebuild.cell, self._index)
         is_source = self._is_outbound_source(voter) and self._store.is_connected(voter)
         voters = [voter] if is_source else []
         for sources in (holders, self._store.iterate_repairers(rebuild.cell), voters):
