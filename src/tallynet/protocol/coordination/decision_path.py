@@ -175,6 +175,8 @@ class DecisionPath:
     def _probe_successors(self) -> None:
         """Find the silent peers on the way of the tally and the labels before those are sent."""
         closing_time = self._holder.closing_time
+        if not self._relay.has_proposal():
+            self._runner.replace_lost_consumers()
         is_recent = self._clock.now < closing_time + 2 * self._detector.hedge_timeout_seconds
         if is_recent and not self._relay.has_proposal():
             self._runner.probe_consumers(closing_time)

@@ -1,8 +1,8 @@
 """Sends a job's output to those that have requested it and, in an open round, to its consumers."""
 
-import itertools
 import math
 from collections.abc import Callable
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -22,6 +22,8 @@ from tallynet.tally.steps import Steps, estimate_codec_nanoseconds
 
 # With this many phones, a cell's participation is within that margin of the fleet's.
 MIN_PHONES_PER_CELL, QUORUM_MARGIN_PERCENT = 1_000, 5
+# An output is pushed to no later executor of its consumer. With 30% lost, 1 in 400 needs one.
+MAX_EXECUTOR_COUNT = 5
 
 
 class OutputPublisher:
@@ -50,6 +52,7 @@ class OutputPublisher:
         self._deliver_locally = deliver_locally
         self._request = PendingRequest(detector)
         self._queued_pages: set[tuple[int, Edge, Subscription]] = set()  # with their receivers
+        self._substitutes: set[tuple[Task, Task, int]] = set()  # (task, consumer, substitute)
         self.has_standby_executors = False  # whether two peers run each MERGE task
         self.closing_time = -math.inf  # a consumer that is silent since then is probed
 
@@ -60,6 +63,33 @@ class OutputPublisher:
                     if job.output is not None:
                         job.subscribers.setdefault((executor, edge), Subscription())
         self.publish_output(job)
+
+    def replace_lost_consumers(self, job: Job) -> None:
+        """Connect to the substitute of each suspected consumer, and push it a finished output.
+
+        Only during an outage are they pinged: a consumer that is killed resets its connection.
+        """
+        if job.task is None or self._is_for_checkpoint(job):
+            return
+        detector = self._detector
+        select = detector.select_peer if detector.has_outage else detector.find_unsuspected
+        for consumer, edge in self._list_remote_consumers(job.task):
+            executor = select(islice(self._plan.iterate_executors(consumer), MAX_EXECUTOR_COUNT))
+            if executor is None or executor == self._plan.get_owner(consumer):
+                continue
+            if (key := (job.task, consumer, executor)) not in self._substitutes:
+                self._substitutes.add(key)
+                self._outbox.open_connection(executor)
+                if job.output is not None and edge.task == job.task:
+                    job.subscribers.setdefault((executor, edge), Subscription())
+        self.publish_output(job)
+
+    def _list_remote_consumers(self, task: Task) -> list[tuple[Task, Edge]]:
+        """A LABEL task runs where its input is, so its own consumers take its place."""
+        consumers = self._graph.list_consumers(task)
+        if consumers and self._graph.get_kind(consumers[0][0]) is TaskKind.LABEL:
+            return self._graph.list_consumers(consumers[0][0])
+        return consumers
 
     def connect_consumers(self, task: Task) -> None:
         """Take the handshakes for the output of `task` off the round's critical path."""
@@ -101,7 +131,7 @@ class OutputPublisher:
         graph = self._graph
         is_inner = graph.get_kind(consumer) is TaskKind.GATHER and consumer != graph.root
         count = EXECUTOR_COUNT if is_inner and self.has_standby_executors else 1
-        return list(itertools.islice(self._plan.iterate_executors(consumer), count))
+        return list(islice(self._plan.iterate_executors(consumer), count))
 
     def publish_output(self, job: Job) -> None:
         if job.output is None:

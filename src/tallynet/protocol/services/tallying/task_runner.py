@@ -182,6 +182,13 @@ class TaskRunner:
             for job in list(self._jobs.values()):
                 self._publisher.push_output(job)
 
+    def replace_lost_consumers(self) -> None:
+        """Large votes have no standbys, so their outputs follow the suspicions of this peer."""
+        has_losses = self._detector.suspected or self._detector.has_outage
+        if has_losses and not self._store.allows_hedges:
+            for job in list(self._jobs.values()):
+                self._publisher.replace_lost_consumers(job)
+
     def demand_task(self, task: Task, unreachable: PeerSet, is_substitute_allowed: bool) -> None:
         job = self._get_job(task)
         job.is_substitute_allowed = is_substitute_allowed
