@@ -47,6 +47,7 @@ class _Assignment:
     executor: int  # this peer, or the holder for which it stands by
     gap_times: dict[VoteKey, float] = field(default_factory=dict)  # since when missed
     stream: CountStream | None = None
+    is_restoring: bool = False  # whether a loss has left this peer a slice of large votes
 
 
 class SliceStandby:
@@ -78,10 +79,23 @@ class SliceStandby:
         self._activity_time = self._closed_time = self._streaming_time = math.inf
         state.counts.set_listener(self._handle_fragments)
 
+    @property
+    def _is_late(self) -> bool:
+        """Whether an executor that fell silent before the close is overdue."""
+        return self._clock.now > self._closed_time + 2 * self._detector.hedge_timeout_seconds
+
+    @property
+    def _is_minority(self) -> bool:
+        absent_count = len(self._absent & self._cell.rule.members)
+        return 100 * absent_count > MAX_ABSENT_PERCENT * len(self._cell.holders)
+
     def set_absent_peers(self, absent: PeerSet) -> None:
         previous, self._absent = self._absent, absent
-        if absent & self._cell.rule.members != previous & self._cell.rule.members:
+        self._reconstruction.absent = absent
+        if absent & (holders := self._cell.rule.members) != previous & holders:
             self._assign_slices()
+            if previous & holders <= absent:  # holders that return do so one by one
+                self._start_restores()
 
     def set_log(self, state: CellState, entry_count: int) -> None:
         """The counting follows in the next check, so that it does not delay the log's fsync."""
@@ -105,15 +119,13 @@ class SliceStandby:
     def check_timeouts(self, is_ending: bool) -> None:
         if self._store.get_closed_set(self._cell.index) is not None:
             self._closed_time = min(self._closed_time, self._clock.now)
-        # By then an executor that fell silent before the close is overdue.
-        end_time = self._closed_time + 2 * self._detector.hedge_timeout_seconds
-        is_late = self._clock.now > end_time
         requested = self._assign_requested_slices()
         # A standby's increments are copies, so they queue behind this peer's own.
         assignments = (self._assignments or {}).items()
         for slice_index, assignment in sorted(assignments, key=self._is_standby):
             is_requested = slice_index in requested
-            if is_late and not (is_requested or (assignment.stream and assignment.gap_times)):
+            is_unfinished = assignment.gap_times and (assignment.stream or assignment.is_restoring)
+            if self._is_late and not (is_requested or is_unfinished):
                 continue
             if self.is_streaming or is_requested:
                 assignment.stream = self._runner.start_streaming(self._cell.index, slice_index)
@@ -183,7 +195,9 @@ class SliceStandby:
     def _assign_slices(self) -> None:
         cell, previous = self._cell, self._assignments or {}
         self._assignments = {}
-        if 100 * len(self._absent & cell.rule.members) > MAX_ABSENT_PERCENT * len(cell.holders):
+        for slice_index, assignment in previous.items():
+            self._stop_substituting(slice_index, assignment)
+        if self._is_minority:
             return
         for slice_index in range(cell.slice_count):
             if self._index in (holders := cell.list_slice_holders(slice_index, self._absent)):
@@ -191,6 +205,22 @@ class SliceStandby:
                 self._assignments[slice_index] = assignment
                 assignment.executor = holders[0]
         self._find_gaps(first_index=0)
+
+    def _stop_substituting(self, slice_index: int, assignment: _Assignment) -> None:
+        """Otherwise this peer would restore the whole slice of a holder that has returned."""
+        if assignment.executor == self._index != self._cell.holders[slice_index] and (
+            self._is_minority
+            or self._cell.list_slice_holders(slice_index, self._absent)[0] != self._index
+        ):
+            assignment.is_restoring = False
+            self._runner.stop_counting(self._cell.index, slice_index)
+
+    def _start_restores(self) -> None:
+        if self._is_late or self._store.allows_hedges:
+            return
+        for slice_index, assignment in (self._assignments or {}).items():
+            if assignment.executor == self._index != self._cell.holders[slice_index]:
+                assignment.is_restoring = True
 
     def _find_gaps(self, first_index: int) -> None:
         """The admissions before `first_index` have been examined for the present assignments."""
@@ -222,7 +252,9 @@ class SliceStandby:
         if self._cell.slice_count == 1:
             stored, gaps = self._store.fragments, assignment.gap_times.items()
             assignment.gap_times = {vote: time for vote, time in gaps if not stored.get(vote)}
-        if assignment.executor == self._index:
+        if assignment.is_restoring:  # a redirected copy precedes the admission, if there is one
+            self._pull_slices(slice_index, assignment, 0)
+        elif assignment.executor == self._index:
             self._pull_slices(slice_index, assignment, self._detector.hedge_timeout_seconds)
         elif self._closed_time == math.inf and not is_streamable(self._store, self._cell):
             self._pull_slices(slice_index, assignment, self._timing.pull_delay_seconds)

@@ -143,11 +143,14 @@ class TaskRunner:
         """Like `start_counting`, but the whole count is computed only if it is requested."""
         if not self._table.is_speculative:
             return None
-        job = self._jobs.get(task := Task(0, cell_index, slice_index))
-        if job is not None and not (job.is_started or job.subscribers):
-            self._table.remove_job(task)
-            del self._count_tasks.counters[job]
+        self._remove_idle_count(task := Task(0, cell_index, slice_index))
         return self.streams.get_sender(task)
+
+    def stop_counting(self, cell_index: int, slice_index: int) -> None:
+        """Undo `start_counting`: no missing slice is requested unless a consumer demands it."""
+        self._remove_idle_count(task := Task(0, cell_index, slice_index))
+        if (job := self._jobs.get(task)) is not None and not job.subscribers:
+            job.demand_expiry = -math.inf
 
     def prepare_counting(self) -> None:
         """Count the slices that are here. Meant for the time in which the cell's log commits."""
@@ -308,6 +311,12 @@ class TaskRunner:
 
     def _get_job(self, task: Task) -> Job:
         return self._jobs.get(task) or self._add_job(task, self._graph.list_inputs(task))
+
+    def _remove_idle_count(self, task: Task) -> None:
+        job = self._jobs.get(task)
+        if job is not None and not (job.is_started or job.subscribers):
+            self._table.remove_job(task)
+            del self._count_tasks.counters[job]
 
     def _get_read_job(self, start: int, stop: int) -> Job:
         """Reads of the same parts share a job. Above a limit, all further ones share the whole."""

@@ -414,8 +414,8 @@ class VoteStore:
             self.add_closed_set(cell_index, closed_set)
 
     def _is_absent(self, peer: int, wait_start: float, absent: PeerSet) -> bool:
-        # No partition explains a refused connection.
-        is_gone = peer in absent or peer in self._detector.refusing
+        # No partition that has ended explains a refused connection, or an outage.
+        is_gone = peer in absent or peer in self._detector.refusing | self._detector.missing
         if is_gone or self._detector.has_failed_since(peer, wait_start):
             return True
         current = self._history.epoch
