@@ -244,13 +244,16 @@ def test_large_rebuilds_are_spread_over_the_holders_by_their_rates(monkeypatch):
     monkeypatch.setattr("tallynet.protocol.placement.rebuilders.GROUP_UPLOAD_SECONDS", 0)
     members = [build_member(index, 5_000 if index % 4 == 0 else 1_000) for index in range(48)]
     simulation, cell, voters = start_voting(members)
+    stored = record_messages(simulation, StoreFragments)
     admit_votes(simulation, voters)
     fetches = record_messages(simulation, FragmentsRequest)
-    simulation.stop_peers(cell.holders[0:12:2] + cell.holders[20:40:2])
+    simulation.stop_peers(lost := cell.holders[0:12:2] + cell.holders[20:40:2])
     simulation.scheduler.advance_time(5)
 
     rebuilds = {(sender, request.voter) for sender, _, request in fetches}
-    assert len(rebuilds) == 16
+    kept = {item.voter for peer, _, sent in stored if peer not in lost for item in sent.fragments}
+    assert sorted(voter for _, voter in rebuilds) == sorted(set(lost) - kept)
+    assert len(rebuilds) > len(lost) // 2
     counts = Counter(sender for sender, _ in rebuilds)
     assert all(1_000 * count <= members[peer].uplink_kbps for peer, count in counts.items())
 
