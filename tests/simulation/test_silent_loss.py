@@ -9,6 +9,7 @@ from tallynet.protocol.messages.dispersal import (
     StoreFragments,
     Upload,
 )
+from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
 from tallynet.protocol.placement import delegation
 from tallynet.simulation.scenario import build_member
@@ -155,3 +156,23 @@ def test_fragments_of_holders_that_fail_in_quick_succession_are_redirected_once(
 
     sent = [request for sender, _, request in requests if sender == leaders[0]]
     assert [len(request.unreachable) for request in sent] == [LOST_COUNT]
+
+
+def test_leader_pings_each_admitted_voter_that_has_survived_an_outage_once():
+    members = [build_member(i, accepts_inbound=i < PEER_COUNT) for i in range(PEER_COUNT + 12)]
+    simulation = start_network(members, FIXED_RATES)
+    (cell,) = simulation.chain.epoch.layout.cells
+    leader, proposer = cell.get_first_leader(HEIGHT), get_status(simulation, 0).proposer
+    lost = [peer for peer in cell.holders if peer not in (leader, proposer)][-LOST_COUNT:]
+    outbound_only = range(PEER_COUNT, len(members))
+    admit_votes(simulation, outbound_only)
+    simulation.cut_off_peers(lost)
+    pings = record_messages(simulation, Ping)
+    for peer in sorted(set(range(PEER_COUNT)) - set(lost)):  # the voting never stalls
+        submit_votes(simulation, [peer])
+        simulation.scheduler.advance_time(0.2)
+
+    routes = [(sender, peer) for sender, peer, ping in pings if ping.outage_seconds]
+    pinged = [peer for sender, peer in routes if sender == leader and peer in outbound_only]
+    assert sorted(pinged) == list(outbound_only)
+    assert not any((peer, leader) in routes for peer in outbound_only)

@@ -119,6 +119,11 @@ class PeerMonitor:
         return self._outage.is_active
 
     @property
+    def outage_time(self) -> float:
+        """When this peer learned of the present outage."""
+        return self._outage.start_time
+
+    @property
     def heal_time(self) -> float:
         """When many suspected servers have last returned."""
         return self._outage.heal_time
@@ -382,7 +387,7 @@ class PeerMonitor:
                 del self._watches[peer]
                 self._table.apply_event(peer, HealthEvent.WATCH_END, now)
                 continue
-            if has_outage or now >= watch.suspicion_time:
+            if now >= watch.suspicion_time - has_outage * self._timing.tick_interval_seconds:
                 self._check_ping_timeout(peer, watch, has_outage)
             if now >= watch.ping_time + self.delays.get_overload_delay(peer):
                 # Only its own unanswered ping lets a leader close without a missing voter.
@@ -406,8 +411,7 @@ class PeerMonitor:
             self._clock.schedule_tick()
 
     def _check_ping_timeout(self, peer: int, watch: _Watch, is_urgent: bool) -> None:
-        if watch.suspicion_time == math.inf:
-            return
+        """If it `is_urgent`, the suspicion does not wait for the next tick."""
         deadline = watch.suspicion_time + self.delays.get_suspicion_delay(peer)
         if self._clock.check_deadline(deadline) if is_urgent else self._clock.now >= deadline:
             self._apply_event(peer, HealthEvent.PING_TIMEOUT, Mark.PEER_SUSPECTED)
@@ -490,13 +494,15 @@ class PeerMonitor:
         health, start_time = self._table.ensure_record(peer), self._outage.start_time
         is_unheard = health.heard_time < start_time
         is_untold = self._outage.is_active and health.outage_time < start_time
+        is_untold = is_untold and self._is_server(self._index)  # no other peer's notice counts
         if is_untold or (is_unheard and not watch.ping_count):
             health.outage_time = start_time
             self._ping_watched_peer(peer, watch)
-        is_tried = is_unheard and self._is_prompt(peer)
+        if not (is_unheard and self._is_prompt(peer)):
+            return
         # A peer that watches few servers has seen few answers.
         timeout = max(self._outage.timeout_seconds, self.hedge_timeout_seconds)
-        if is_tried and self._check_silence(peer, timeout):
+        if self._check_silence(peer, timeout):
             self._apply_event(peer, HealthEvent.OUTAGE_TIMEOUT, Mark.PEER_MISSING)
 
     def _check_path(self, peer: int, has_connection_failed: bool = False) -> None:

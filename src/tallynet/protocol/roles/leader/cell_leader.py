@@ -296,7 +296,7 @@ class CellLeader:
             if self.is_leading:
                 self._takeover_time = self._clock.now
                 self._detector.ping_peers(self._presence.acceptors)  # rarely only one has failed
-            self._presence.share_view(PeerSet.from_indices(self._log.read_accepted_admissions()))
+            self._presence.share_view(self._find_answered_voters())
         if not self.is_leading:
             self._requested_voters = None
             self._log.stop_leading()
@@ -345,7 +345,7 @@ class CellLeader:
         )
 
     def _add_announcement(self, voter: int, vote_id: VoteId) -> None:
-        if not self._list_pending_voters():
+        if not self._has_pending_voter():
             self._batch_time = self._clock.now
             if self._clock.now < self._takeover_time + self._timing.batch_interval_seconds:
                 self._clock.schedule_check(self._clock.now)
@@ -441,7 +441,10 @@ class CellLeader:
         acceptors = self._presence.acceptors
         if self._get_committed()[1]:
             return acceptors
-        return (acceptors - self._unlisted) | (acceptors & self._get_admitted_voters())
+        admitted = self._get_admitted_voters()
+        if not self._log.is_recovered:
+            admitted |= PeerSet.from_indices(self._log.read_accepted_admissions())
+        return (acceptors - self._unlisted) | (acceptors & admitted)
 
     def _find_unannounced_voters(self) -> PeerSet:
         peers = self._presence.acceptors & self._unlisted  # no phone announces its own vote

@@ -59,6 +59,7 @@ class VoterPresence:
         self._unlisted = cell.voters & epoch.layout.absent  # by the last decision
         self._new_absences = cell.voters & leases.find_new_absences()
         self._is_connected_leader = self._index in self._connected_leaders  # from the start
+        self._unconfirmed = (-math.inf, NO_PEERS)  # an outage's time, and those not heard since
         self._shared = self._unlisted
         self._view_time = -math.inf  # when `_shared` was last sent
         self._views: dict[int, tuple[PeerSet, int]] = {}  # by peer: as sent, and the session
@@ -87,8 +88,10 @@ class VoterPresence:
         self._update_dial_deadline()
         detector.ping_peers(missing & self._unlisted)
         watched = cell.rule.members | (self.acceptors & detector.suspected)
-        if is_stalled or detector.has_outage:  # the next layout must not give them roles
+        if is_stalled:  # the next layout must not give them roles
             watched = self.acceptors
+        elif detector.has_outage:
+            watched |= self._find_unconfirmed_voters()
         spare_percent = 100 - self._settings.quorum_percent
         if is_stalled or 100 * len(missing) <= spare_percent * len(self.acceptors):
             watched |= missing - detector.suspected
@@ -185,6 +188,17 @@ class VoterPresence:
             members[voter].is_dialable and detector.has_failed_since(voter, voting_time)
             for voter in listed
         )
+
+    def _find_unconfirmed_voters(self) -> PeerSet:
+        """Return those that the outage may have taken: at first all, so that each is told."""
+        detector, time = self._detector, self._detector.outage_time
+        previous_time, voters = self._unconfirmed
+        if previous_time == time:
+            voters = PeerSet.from_indices(v for v in voters if not detector.was_heard_since(v, time))
+        else:
+            voters = self.acceptors
+        self._unconfirmed = (time, voters)
+        return voters
 
     def _is_absent(self, voter: int) -> bool:
         """A suspicion may rest on a stale report, which the first ping refutes."""
