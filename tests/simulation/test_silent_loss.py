@@ -66,7 +66,7 @@ def test_servers_that_return_to_an_idle_round_get_their_roles_without_the_wait_a
     simulation.wait_until(lambda: list_checkpoints(simulation), TIMEOUT_SECONDS, "the checkpoint")
 
     assert not simulation.chain.epoch.layout.absent
-    assert simulation.scheduler.now - heal_time < FIXED_RATES.demand_lease_seconds
+    assert simulation.scheduler.now - heal_time < FIXED_RATES.heartbeat_interval_seconds
 
 
 @pytest.mark.usefixtures("large_votes")

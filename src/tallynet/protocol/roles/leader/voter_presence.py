@@ -194,7 +194,9 @@ class VoterPresence:
         detector, time = self._detector, self._detector.outage_time
         previous_time, voters = self._unconfirmed
         if previous_time == time:
-            voters = PeerSet.from_indices(v for v in voters if not detector.was_heard_since(v, time))
+            voters = PeerSet.from_indices(
+                v for v in voters if not detector.was_heard_since(v, time)
+            )
         else:
             voters = self.acceptors
         self._unconfirmed = (time, voters)

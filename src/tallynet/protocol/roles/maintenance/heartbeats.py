@@ -20,6 +20,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset, check_set_limit
@@ -216,9 +217,9 @@ class Heartbeats:
             self._clock.schedule_check(served.send_time)
 
     def _start_height(self, fleet_count: int | None) -> None:
-        previous, now = self._own, self._clock.now
+        previous, now, layout = self._own, self._clock.now, self._history.epoch.layout
         self._own, self._nodes = None, {}
-        if (node := self._history.epoch.layout.get_node(self._identity.index)) is None:
+        if (node := layout.get_node(self._identity.index)) is None:
             return
         own = self._own = self._ensure_node(node)
         own.is_own = True
@@ -230,6 +231,10 @@ class Heartbeats:
         # A new parent cannot dial an outbound-only peer. The others spare the labels a handshake.
         has_new_server = previous is None or previous.server != own.server
         if has_new_server and not self._identity.certificate.is_dialable:
+            own.send_time = now
+        # The root asks for a checkpoint once many servers have returned; see redundancy_check.py.
+        absent_count = len(layout.absent & layout.fleet_rule.servers)
+        if self._identity.index in layout.absent and absent_count >= MIN_SILENT_COUNT:
             own.send_time = now
 
     def _ensure_node(self, node: int, is_backup: bool = False) -> ServedNode:

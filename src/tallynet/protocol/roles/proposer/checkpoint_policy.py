@@ -8,11 +8,12 @@ from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.roles.proposer.fold_policy import FoldPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.loss_reports import LossKind
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
-from tallynet.protocol.roles.proposer.stable_polls import StablePolls
+from tallynet.protocol.roles.proposer.stable_polls import RECOVERY_GROWTH_PERCENT, StablePolls
 from tallynet.protocol.roles.proposer.supervisor import Phase, Supervisor
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.membership.removal_policy import FleetState
@@ -97,6 +98,8 @@ class CheckpointPolicy:
     def _has_settled(self, cause: Mark, fleet: FleetState) -> bool:
         """A checkpoint that has omitted a sum has already waited for the same peers."""
         epoch, timeout = self._epoch, self._timing.abort_timeout_seconds
+        if cause is Mark.CHECKPOINT_FOR_RENEWAL and self._is_mass_return_complete(fleet):
+            timeout = self._timing.retry_delay_seconds  # for the last proofs of freshness
         is_settled = self._polls.check_timeout(fleet.reachable, timeout)
         if cause is not Mark.CHECKPOINT_FOR_SUM or not self._folds.is_recording_due:
             return is_settled
@@ -105,6 +108,15 @@ class CheckpointPolicy:
             return is_settled and self._clock.now >= voting_time + timeout
         is_sequel = epoch.height > epoch.round_height and fleet.reachable == epoch.layout.reachable
         return is_settled or is_sequel
+
+    def _is_mass_return_complete(self, fleet: FleetState) -> bool:
+        """Return whether no vote is delayed, and too few peers are absent to restart the wait."""
+        absent_count = len(self._epoch.registry.acceptors - fleet.reachable)
+        return (
+            len(self._returned.peers) >= MIN_SILENT_COUNT
+            and not self._supervisor.is_voting
+            and 100 * absent_count <= RECOVERY_GROWTH_PERCENT * len(fleet.reachable)
+        )
 
     def _is_height_full(self) -> bool:
         """The work of a cell's holders for each entry of its log grows with that log."""
