@@ -86,6 +86,13 @@ async def test_dead_peers_do_not_pass_for_congestion_beside_one_slow_transfer():
     assert measure_delays([slow, *dead], timely_count=5).keys() == {1}
 
 
+@run_async
+async def test_peers_that_die_during_a_slow_transfer_do_not_pass_for_congestion():
+    dead = [ScriptedConnection(peer, "..." + "!" * 10 + "+") for peer in range(2, 12)]
+    slow = ScriptedConnection(1, "++++")
+    assert measure_delays([slow, *dead], timely_count=10).keys() == {1}
+
+
 @pytest.mark.parametrize("timely_count", [0, 10], ids=["own_outage", "partition"])
 @run_async
 async def test_end_of_an_outage_is_no_overload(timely_count):

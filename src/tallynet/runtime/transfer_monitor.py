@@ -26,7 +26,8 @@ MIN_DELAY_SECONDS = 1.0  # the fixed timeouts allow for a shorter transfer
 MAX_GAP_SECONDS = 2.0
 # Connections share the uplink's queue, whose losses can stop one of them for many seconds. So a
 # connection without progress counts as slow if this share of those in use has a backlog, and one
-# of the backlogs has advanced within `CONGESTION_SECONDS`.
+# of the backlogs has advanced within `CONGESTION_SECONDS`. This share of the acknowledgements must
+# be late too: a mass loss leaves as many backlogs, but delays no other connection.
 CONGESTED_FRACTION = 0.25
 CONGESTION_SECONDS = 5.0
 # With more connected peers than this, answers to their small requests can *overload* the uplink.
@@ -130,7 +131,7 @@ class TransferMonitor:
         backlog_count = sum(bool(item.seconds) and not item.is_interrupted for item in backlogs)
         self._congestion_seconds -= CHECK_INTERVAL_SECONDS
         is_overloaded = self._check_overload(acknowledged)
-        if advancing and backlog_count >= CONGESTED_FRACTION * len(transfers):
+        if advancing and is_uplink_slow and backlog_count >= CONGESTED_FRACTION * len(transfers):
             self._congestion_seconds = CONGESTION_SECONDS
         for connection, transfer in transfers.items():
             is_late = transfer.outbound.seconds >= MIN_DELAY_SECONDS
