@@ -258,9 +258,10 @@ def test_large_rebuilds_are_spread_over_the_holders_by_their_rates(monkeypatch):
     assert all(1_000 * count <= members[peer].uplink_kbps for peer, count in counts.items())
 
 
-def start_network_with_chunks(chunk_seconds=0.0):
+def start_network_with_chunks(chunk_seconds=0.0, **settings):
     """A proposal has about 8 chunks."""
-    return start_network(40, FIXED_RATES, 0, chunk_seconds, relay_chunk_bytes=16, relay_fanout=3)
+    settings |= {"relay_chunk_bytes": 16, "relay_fanout": 3}
+    return start_network(40, FIXED_RATES, 0, chunk_seconds, **settings)
 
 
 def test_substitute_that_has_accepted_the_proposal_sends_its_chunks_at_once():
@@ -282,8 +283,9 @@ def test_substitute_that_has_accepted_the_proposal_sends_its_chunks_at_once():
 
 
 def test_large_proposal_goes_to_a_spare_and_not_to_the_standby(monkeypatch):
+    """Cluster version 7 has no plan of sources; test_chunk_sources.py covers that."""
     monkeypatch.setattr(relay_servers, "LARGE_CHUNK_COUNT", 0)
-    simulation = start_network_with_chunks()
+    simulation = start_network_with_chunks(cluster_version=7)
     layout = simulation.chain.epoch.layout
     node = layout.tree.get_child_nodes(0)[0]
     owner, standby, spare = itertools.islice(layout.iterate_node_candidates(node), 3)

@@ -56,6 +56,8 @@ class RelayTree:
         self._child_offsets: list[int] = [0, *itertools.accumulate(child_counts.tolist())]
         # The time in which the busiest sender passes one byte to each of its children.
         self.seconds_per_byte = float((child_counts * 8 / 1000 / [root_kbps, *actual]).max())
+        self.copy_kbps = round(8 / 1000 / self.seconds_per_byte)  # the rate of each such copy
+        self.level_starts = starts  # the last is that of the leaves
         self._levels = [
             list(filter(self.get_child_nodes, range(start, stop)))
             for start, stop in itertools.pairwise(starts)

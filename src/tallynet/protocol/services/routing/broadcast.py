@@ -35,6 +35,7 @@ class Broadcast:
     source: int = 0  # of the request or the last chunk
     transfer_time: float = -math.inf  # when a chunk last reached this node or a child
     reply_time: float = math.inf  # finite while there are replies to pass on
+    has_plan: bool = False  # whether the chunks for the children follow `plan_chunk_sources`
     is_ended: bool = False  # by a later request or the end of the attempt; its timers do nothing
     servers: dict[int, int] = field(default_factory=dict)  # by child node
     chunk_counts: dict[int, int] = field(default_factory=dict)  # by child node, as last reported

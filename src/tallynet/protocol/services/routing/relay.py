@@ -11,7 +11,7 @@ from functools import partial
 
 import numpy as np
 
-from tallynet.consensus.messages import Accept, Prepare, Reply, Request
+from tallynet.consensus.messages import Accept, Ballot, Prepare, Reply, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
@@ -46,6 +46,7 @@ from tallynet.protocol.services.routing.relay_servers import RelayServers
 MAX_FALLBACK_COUNT = 8
 # A peer sends chunks to one child of another parent, and to one more for each so many of its own.
 CHILDREN_PER_SUBSCRIBER = 4
+MAX_EARLY_REQUEST_COUNT = 16  # a `ChunkRequest` can reach its source before the Accept does
 
 
 class Relay:
@@ -73,6 +74,7 @@ class Relay:
         self._sender = ProposalSender(environment, epoch)
         self._fetcher = ChunkFetcher(environment, detector, epoch)
         self._broadcasts: dict[int, Broadcast] = {}  # the newest, by node
+        self._early_requests: dict[int, ChunkRequest] = {}  # by sender; they await the Accept
         self._fallback_count = 0  # of the broadcasts that this peer starts
 
     @property
@@ -214,7 +216,9 @@ class Relay:
             current.source = sender
             if node == self._layout.get_node(self._index) and self._is_large(current):
                 self._fetcher.start_transfer(current)
-            if is_accept:  # for `get_idle_deadline`
+            if is_accept:
+                self._serve_early_requests()
+                # For `get_idle_deadline`.
                 self._clock.schedule_check(self._clock.now + self._timing.retry_delay_seconds)
         elif position == current.position:
             current.send_reply = send_reply
@@ -250,7 +254,11 @@ class Relay:
         if broadcast is not None and node in broadcast.redirected_nodes:
             broadcast.redirected_nodes.remove(node)
         else:
-            broadcast = self._get_own_broadcast()
+            broadcast = self._find_transfer(request.ballot)
+            is_early = broadcast is None and request.ballot >= self._acceptor.state.promised
+            if is_early and len(self._early_requests) < MAX_EARLY_REQUEST_COUNT:
+                self._early_requests[sender] = request
+                return
             if broadcast is None or not self._can_serve(broadcast, request):
                 self._outbox.send_message(sender, request.build_refusal())
                 return
@@ -389,6 +397,7 @@ class Relay:
             broadcast.unreachable = PeerSet.from_indices([self._layout.ranked[node]])
             if self._should_redirect(broadcast):
                 broadcast.redirected_nodes = set(pending_nodes)
+        self._apply_plan(broadcast)
         if not broadcast.chunks.is_complete and self._layout.tree.get_child_nodes(node):
             self._replies.send_reply(broadcast)  # the parent's probe would wait behind the chunks
         self._forward_request(broadcast)
@@ -398,14 +407,41 @@ class Relay:
         own_node = self._layout.get_node(self._index)
         return None if own_node is None else self._broadcasts.get(own_node)
 
+    def _serve_early_requests(self) -> None:
+        requests, self._early_requests = self._early_requests, {}
+        for sender, request in requests.items():
+            self.handle_chunk_request(sender, request)
+
+    def _find_transfer(self, ballot: Ballot) -> Broadcast | None:
+        """Return an Accept of `ballot`, if possible that of this peer's own node."""
+        items = filter(None, (self._get_own_broadcast(), *self._broadcasts.values()))
+        return next((item for item in items if item.is_accept and item.ballot == ballot), None)
+
+    def _apply_plan(self, broadcast: Broadcast) -> None:
+        """Redirect the children that have another source, and the substitutes, which need none."""
+        children = self._layout.tree.get_child_nodes(broadcast.node)
+        if not (children and (sources := self._fetcher.plan_sources(broadcast))):
+            return
+        broadcast.has_plan = True
+        planned_server = self._fetcher.find_planned_server(broadcast, broadcast.node)
+        for child in children:
+            if (source := sources.get(child)) == self._index:
+                broadcast.redirected_nodes.discard(child)
+            elif source != planned_server:
+                broadcast.redirected_nodes.add(child)
+
     def _is_large(self, broadcast: Broadcast) -> bool:
         size = self._settings.relay_chunk_bytes
         return broadcast.chunks.count_full_chunks(size) > CHEAP_CHUNK_COUNT
 
     def _can_serve(self, own: Broadcast, request: ChunkRequest) -> bool:
+        sources = self._fetcher.plan_sources(own)
+        if sources.get(request.node) == self._index:
+            return True
+        subscribers = [node for node in own.subscribers if sources.get(node) != self._index]
         limit = 1 + len(self._layout.tree.get_child_nodes(own.node)) // CHILDREN_PER_SUBSCRIBER
         is_ahead = not request.start or request.start < len(own.chunks.tail)
-        return own.ballot == request.ballot and is_ahead and len(own.subscribers) < limit
+        return is_ahead and len(subscribers) < limit
 
     def _should_redirect(self, broadcast: Broadcast) -> bool:
         """After a missed quorum or in an outage, the other sources may be unreachable too."""
@@ -450,19 +486,27 @@ class Relay:
         delay = self._timing.max_retry_delay_seconds if broadcast.is_accept else None
         transfers = []
         for child in sorted(broadcast.pending_nodes - {broadcast.node}):
-            server = self._servers.select_server(broadcast, child)
+            owner = self._layout.ranked[child]
+            # The plan has other sources for the children of such a node.
+            is_omitted = broadcast.has_plan and owner in broadcast.shared_suspicions
+            server = self._servers.select_server(broadcast, child, needs_chunks=not is_omitted)
             if server is None:
-                broadcast.unreachable |= PeerSet.from_indices([self._layout.ranked[child]])
+                broadcast.unreachable |= PeerSet.from_indices([owner])
                 self._merge_reply(broadcast, child, broadcast.reply, is_complete=True)
             elif broadcast.pending_request.is_due(server, child, delay):
-                # A repetition has the chunks, and so has the request to a further substitute.
-                is_owner = server == self._layout.ranked[child] != self._index
-                if child in broadcast.servers or not is_owner:
+                is_repeated = broadcast.servers.get(child) == server
+                # Only the first request to the expected receiver of the redirection lacks chunks.
+                if is_omitted:
+                    is_expected = server != owner and not is_repeated
+                else:
+                    is_expected = server == owner and child not in broadcast.servers
+                    is_expected &= broadcast.has_plan or server != self._index
+                if not is_expected:
                     broadcast.redirected_nodes.discard(child)
-                if not (is_repeated := broadcast.servers.get(child) == server):
+                if not is_repeated:
                     broadcast.servers[child], broadcast.chunk_counts[child] = server, 0
                 suspicions = broadcast.shared_suspicions
-                if not self._layout.tree.get_child_nodes(child):
+                if not (broadcast.has_plan or self._layout.tree.get_child_nodes(child)):
                     suspicions = NO_PEERS
                 chunks = broadcast.chunks
                 message = RelayRequest(

@@ -43,7 +43,7 @@ class RelayServers:
         for child in filter(tree.get_child_nodes, tree.get_child_nodes(node)):
             self._detector.select_responder(self._layout.iterate_node_candidates(child), start_time)
 
-    def select_server(self, broadcast: Broadcast, child: int) -> int | None:
+    def select_server(self, broadcast: Broadcast, child: int, needs_chunks: bool) -> int | None:
         """Probe the server of a subtree until it has answered; later probes wait behind chunks.
 
         If a probe waits long behind the first chunks for the other children, a large proposal is
@@ -56,7 +56,7 @@ class RelayServers:
         if server is not None and self._detector.was_heard_since(server, broadcast.start_time):
             return self._detector.select_peer(itertools.chain([server], candidates))
         is_large = broadcast.chunks.count_full_chunks(self._chunk_bytes) > LARGE_CHUNK_COUNT
-        if is_large and self._are_dialable(self._collect_child_acceptors(child)):
+        if is_large and needs_chunks and self._are_dialable(self._collect_child_acceptors(child)):
             first = list(itertools.islice(candidates, 3))  # the spare comes before the standby
             candidates = itertools.chain(first[:1], first[:0:-1], candidates)
         is_cheap = broadcast.chunks.count_full_chunks(self._chunk_bytes) <= CHEAP_CHUNK_COUNT
