@@ -3,7 +3,14 @@
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.simulation.network import Cut
-from tests.simulation.support import FIXED_RATES, admit_votes, start_network, start_peers
+from tests.simulation.support import (
+    FIXED_RATES,
+    admit_votes,
+    record_messages,
+    run_round,
+    start_network,
+    start_peers,
+)
 
 
 def test_peer_that_the_quorum_needs_is_not_skipped_again_after_it_has_answered():
@@ -33,3 +40,26 @@ def test_peer_that_the_quorum_needs_is_not_skipped_again_after_it_has_answered()
 
     assert any(others[-1] in peers for peers in suspicions)
     assert not any(peer in peers for peers in suspicions)
+
+
+def test_answer_from_before_a_loss_does_not_refute_its_report():
+    """The last reply to a poll repeats all earlier ones, and a silent peer delays it."""
+    simulation = start_network(20, FIXED_RATES)
+    epoch = simulation.chain.epoch
+    leader = epoch.layout.cells[0].get_first_leader(epoch.height)
+    proposer = next(epoch.layout.iterate_proposers(epoch.height))
+    *_, lost_peer, restarted_peer, silent_peer = (
+        peer for peer in epoch.layout.ranked if peer not in (leader, proposer)
+    )
+    admit_votes(simulation, [leader])
+    simulation.cut_off_peers([silent_peer])
+    simulation.stop_peers([restarted_peer])
+    start_peers(simulation, [restarted_peer])  # it causes a poll
+    simulation.scheduler.advance_time(0.5)
+    simulation.stop_peers([lost_peer])
+    simulation.scheduler.advance_time(10)
+    requests = record_messages(simulation, RelayRequest)
+
+    run_round(simulation, simulation.nodes.keys() - {lost_peer, silent_peer})
+
+    assert any(lost_peer in item.unreachable for sender, _, item in requests if sender == proposer)

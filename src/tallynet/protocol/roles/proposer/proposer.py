@@ -129,7 +129,8 @@ class Proposer:
         self._is_blocked = False
         self._mass_count = compute_fraction(len(self._epoch.registry.acceptors), MASS_FAULT_PERCENT)
         self._shared_suspicions = NO_PEERS  # with any broadcast so far
-        self._refuted = NO_PEERS  # those that have answered while the cells reported them as lost
+        self._reported_as_lost = NO_PEERS  # by the cells, before the last broadcast
+        self._refuted = NO_PEERS  # those that have answered a request after such a report
         self._has_quorum = True  # according to the cells' reports, at the last check
         self._accept_number = 0  # the poll number of the last Accept
         self._has_result = False  # whether a prepared ballot has had the tally to propose
@@ -330,7 +331,7 @@ class Proposer:
         self._broadcast_request(leader.build_accept(0), poll_number)
 
     def _broadcast_request(self, request: Request, poll_number: int) -> None:
-        self._request_time = self._clock.now
+        self._request_time, self._reported_as_lost = self._clock.now, self.supervisor.unreachable
         # The cells' suspicions save timeouts, but a wrong one must not block every ballot.
         is_unshared = self._is_blocked or self._recovery.is_active
         suspicions = NO_PEERS if is_unshared else self.supervisor.unreachable - self._refuted
@@ -348,7 +349,7 @@ class Proposer:
             raise RemoteProtocolError("an accepted log of the fleet must have exactly one proposal")
         logs = (self._reported_log, *message.reply.newer_logs)
         self._reported_log = max(logs, key=lambda log: log.version)
-        self._refuted |= self.supervisor.unreachable & message.reply.responders.members
+        self._refuted |= self._reported_as_lost & message.reply.responders.members
         was_prepared = leader.is_prepared
         leader.handle_reply(message.reply)
         if isinstance(leader.rule, RecoveryRule) and not (was_prepared or leader.higher_ballot):
