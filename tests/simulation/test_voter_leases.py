@@ -315,3 +315,40 @@ def test_idle_voter_sends_nothing_about_its_early_lease_after_60_seconds():
     simulation.scheduler.advance_time(100)
 
     assert not counts[EarlyLeaseRenewal]
+
+
+def cut_off_before_decision(idle_seconds):
+    """The `Final` of round 1 lists `VOTER` as reachable. Another voter keeps its leaders busy."""
+    members = [build_member(index, accepts_inbound=index in SERVERS) for index in range(VOTER + 2)]
+    simulation = start_network(members, FIXED_RATES)
+    simulation.scheduler.advance_time(idle_seconds)
+    admit_votes(simulation, [*SERVERS, VOTER])
+    cut = simulation.cut_off_peers([VOTER])
+    assert VOTER in run_round(simulation, [VOTER + 1]).decision.reachable
+    return simulation, cut
+
+
+def test_voter_that_is_silent_since_a_decision_is_awaited_for_20_seconds_after_that():
+    simulation, _ = cut_off_before_decision(idle_seconds=0)
+    expiry = simulation.scheduler.now + 20
+    simulation.scheduler.advance_time(10)
+    submit_votes(simulation, [*SERVERS, VOTER + 1])
+
+    simulation.wait_for_round(2, expiry + 2 - simulation.scheduler.now)
+
+    assert simulation.scheduler.now > expiry - 0.5
+
+
+@pytest.mark.parametrize("has_resets", [True, False])
+@pytest.mark.parametrize("idle_seconds", range(10))
+def test_outage_of_6_seconds_at_a_decision_excludes_no_voter(idle_seconds, has_resets):
+    simulation, cut = cut_off_before_decision(idle_seconds)
+    for server in SERVERS if has_resets else ():
+        simulation.network.fail_connection(server, VOTER)
+    simulation.scheduler.advance_time(6)
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(4)
+    admit_votes(simulation, [*SERVERS, VOTER + 1])
+    simulation.scheduler.advance_time(24)
+
+    assert VOTER in run_round(simulation, [VOTER]).counted

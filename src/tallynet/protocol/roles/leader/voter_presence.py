@@ -16,6 +16,7 @@ from tallynet.protocol.messages.dispersal import AdmitRequest, CellView
 from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.services.voter_leases import VoterLeases
+from tallynet.protocol.versions import VERSION_8
 
 RETURNING_GROUP_PERCENT = 1
 # Leases are requested once a cell has this share of the quorum: at 50% of its votes, by default.
@@ -67,6 +68,11 @@ class VoterPresence:
     @property
     def has_view_changed(self) -> bool:
         return self._find_absent_voters() != self._shared
+
+    @property
+    def _is_informed(self) -> bool:
+        """Whether each running outbound-only voter addresses this process at this height."""
+        return self._is_connected_leader and not self._leases.has_restarted_at_height
 
     @property
     def is_takeover_recent(self) -> bool:
@@ -170,8 +176,7 @@ class VoterPresence:
         ):
             return True
         # A voter that the last decision lists as unreachable pings the leaders when it returns.
-        listed = missing - self._unlisted
-        is_informed = self._is_connected_leader and not self._leases.has_restarted_at_height
+        listed, is_informed = missing - self._unlisted, self._is_informed
         was_heard = detector.was_heard if is_informed else self._leases.was_connected
         # Failing to reach an outbound-only voter proves nothing before it has dialled this process.
         dial_deadline = self._dial_deadline
@@ -222,6 +227,7 @@ class VoterPresence:
             if loss is None:
                 return False
             expiry = self._compute_expiry_without_lease(voter, loss)
+            expiry = min(expiry, self._compute_contact_deadline(voter))
         return not self._clock.check_deadline(expiry + detector.delays.get_overload_delay(voter))
 
     def _compute_expiry_without_lease(self, voter: int, loss: Disconnection) -> float:
@@ -232,6 +238,17 @@ class VoterPresence:
         # The latest start of the outage. Without one, the request for a lease would have arrived.
         outage_time = min(loss.time - loss.is_timeout * timing.ping_timeout_seconds, request_time)
         return max(check_time + self._redial_seconds, outage_time + timing.outage_timeout_seconds)
+
+    def _compute_contact_deadline(self, voter: int) -> float:
+        """Return by when a running `voter` has sent its first message of this height, if it is due.
+
+        One that has missed the decision finds it at its next heartbeat, and then fetches it.
+        """
+        detector, is_old = self._detector, self._settings.cluster_version < VERSION_8
+        if is_old or not self._is_informed or detector.was_heard_since(voter, self._start_time):
+            return math.inf
+        start_time = max(self._start_time, detector.isolation_end_time)
+        return start_time + self._redial_seconds + self._timing.ping_timeout_seconds
 
     def _set_connected_leaders(self, absent: PeerSet) -> None:
         self.absent = absent  # according to the cell's leader
