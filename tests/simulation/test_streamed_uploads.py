@@ -14,6 +14,7 @@ from tallynet.protocol.messages.dispersal import (
 )
 from tallynet.protocol.placement.delegation import iterate_delegates
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.dispersal.upload_parts import split_upload
 from tallynet.protocol.versions import VERSION_8
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
@@ -105,6 +106,17 @@ def test_next_delegate_fetches_what_a_lost_one_has_forwarded():
     assert measure_admission_seconds(simulation) < UPLOAD_SECONDS - 0.5
     assert count_marks(simulation, Mark.UPLOAD_RESUMED) == 1
     check_round(simulation)
+
+
+def test_third_upload_starts_with_fragments_that_neither_earlier_one_has_sent():
+    upload = Upload(HEIGHT, bytes(16), [bytes([index]) * 2_000 for index in range(20)])
+
+    first, second, third = (
+        [index for part in split_upload(upload, count) for index in part.fragments]
+        for count in range(3)
+    )
+
+    assert sorted(first + second[:10] + third[:10]) == list(range(40))
 
 
 def test_resumed_upload_suffices_if_no_holder_answers():

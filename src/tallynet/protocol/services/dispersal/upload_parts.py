@@ -8,7 +8,7 @@ Until the delegate has verified the vote, at most half of its fragments are stor
 and those admit nothing. See journal/decisions/batched-large-votes.md.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tallynet.protocol.chain.vote_slices import rebuild_slices
@@ -36,10 +36,10 @@ MIN_PART_BYTES = 8_000
 
 
 def split_upload(upload: Upload, earlier_count: int) -> list[UploadPart]:
-    """Start with the fragments that `earlier_count` interrupted uploads have not reached."""
+    """The first upload has the slices. Further ones have parity, from each end in turn."""
     count = len(upload.slices)
-    indices: Sequence[int] = range(count, 2 * count) if earlier_count % 2 else range(count)
-    indices = indices[::-1] if earlier_count else indices
+    indices = range(count, 2 * count) if earlier_count else range(count)
+    indices = indices[::-1] if earlier_count % 2 else indices
     fragments = select_fragments(upload.slices, indices)
     step = -(-MIN_PART_BYTES // compute_slice_bytes(upload.slices))
     parts = ({i: fragments[i] for i in indices[start:][:step]} for start in range(0, count, step))
