@@ -1,9 +1,11 @@
 """In a burst of large votes, fast delegates send each holder one frame for several votes."""
 
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
+from tallynet.protocol.environment.outbox import PeerOutbox
 from tallynet.protocol.messages.dispersal import (
     Admission,
     ReceiptRequest,
@@ -88,6 +90,18 @@ def test_thin_voters_have_different_delegates():
 
     voters = list_peers(rates, THIN)
     assert len({delegates[voter] for voter in voters}) == len(voters)
+
+
+def test_only_thin_voters_connect_before_the_warm_up(monkeypatch):
+    connections = set()
+    monkeypatch.setattr(
+        PeerOutbox, "open_connection", lambda self, peer: connections.add((self._own_index, peer))
+    )
+    members = [build_member(index, rate) for index, rate in enumerate(MOBILE_RATES)]
+    simulation = start_network(members, replace(FIXED_RATES, warm_up_delay_seconds=5))
+
+    delegates = get_large_delegates(simulation, simulation.chain.epoch.layout.cells[0])
+    assert connections == {(voter, delegates[voter]) for voter in list_peers(MOBILE_RATES, THIN)}
 
 
 def test_relays_get_fewer_large_votes_than_the_other_delegates():

@@ -7,6 +7,7 @@ from functools import lru_cache, partial
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.placement import has_low_bandwidth
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.proposer.proposer import Proposer
@@ -49,6 +50,11 @@ class WarmUp:
         self._list_leaders = lru_cache(1)(partial(cell.list_connected_leaders, self._epoch.height))
         self._connections = OutboundConnections(services.environment, services.detector)
         delay = services.environment.identity.timing.warm_up_delay_seconds
+        # Its upload is the longest step of a burst, and a handshake would add two slow round trips.
+        self._needs_delegate_connection = (
+            self._epoch.height > BOOTSTRAP_HEIGHT
+            and has_low_bandwidth(self._epoch.registry.members[self._index])
+        )
         self._lease_time = self._clock.now + delay  # the next voting may not wait for slow labels
         self._warm_up_time: float | None = self._clock.now + max(delay, 2 * delivery_seconds)
 
@@ -58,6 +64,9 @@ class WarmUp:
 
     def check_timeouts(self, is_ready: bool, absent: PeerSet) -> None:
         """`absent` is according to the cell's leader."""
+        if self._needs_delegate_connection and is_ready:
+            self._needs_delegate_connection = False
+            self._outbox.open_connection(self._uploader.list_first_delegates()[0])
         if self._warm_up_time is not None and self._clock.check_deadline(self._warm_up_time):
             self._warm_up_time = None
             self._disk.request_sync()
