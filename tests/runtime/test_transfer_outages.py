@@ -39,14 +39,14 @@ class ScriptedConnection:
         pass
 
 
-def measure_delays(connections, is_large=True, timely_count=0):
-    """Return the longest sample for each peer."""
+def measure_delays(connections, is_large=True, timely_count=0, timely_period=1):
+    """Return the longest sample for each peer. `timely_period` is a number of checks."""
     samples = []
     monitor = TransferMonitor(OWN_INDEX, samples.append)
     for connection in connections:
         monitor.watch_connection(connection, is_large, has_many_links=True)
-    for _ in range(max(len(connection.script) for connection in connections)):
-        for _ in range(timely_count):
+    for index in range(max(len(connection.script) for connection in connections)):
+        for _ in range(0 if index % timely_period else timely_count):
             monitor.watch_connection(ScriptedConnection(999, "+"), False, has_many_links=True)
         monitor._check_transfers()
     return {item.peer: item.seconds for item in sorted(samples, key=lambda item: item.seconds)}
@@ -86,11 +86,12 @@ async def test_dead_peers_do_not_pass_for_congestion_beside_one_slow_transfer():
     assert measure_delays([slow, *dead], timely_count=5).keys() == {1}
 
 
+@pytest.mark.parametrize("timely_period", [1, 2])
 @run_async
-async def test_peers_that_die_during_a_slow_transfer_do_not_pass_for_congestion():
-    dead = [ScriptedConnection(peer, "..." + "!" * 10 + "+") for peer in range(2, 12)]
-    slow = ScriptedConnection(1, "++++")
-    assert measure_delays([slow, *dead], timely_count=10).keys() == {1}
+async def test_peers_that_die_during_a_slow_transfer_do_not_pass_for_congestion(timely_period):
+    dead = [ScriptedConnection(peer, "...." + "!" * 10 + "+") for peer in range(2, 12)]
+    slow = ScriptedConnection(1, "++++++")
+    assert measure_delays([slow, *dead], timely_count=10, timely_period=timely_period).keys() == {1}
 
 
 @pytest.mark.parametrize("timely_count", [0, 10], ids=["own_outage", "partition"])

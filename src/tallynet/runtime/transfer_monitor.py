@@ -10,7 +10,7 @@ journal/bugs/hang-6-thin-links-collapse.md and journal/bugs/hang-63-pings-fill-a
 """
 
 import asyncio
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
@@ -30,6 +30,8 @@ MAX_GAP_SECONDS = 2.0
 # be late too: a mass loss leaves as many backlogs, but delays no other connection.
 CONGESTED_FRACTION = 0.25
 CONGESTION_SECONDS = 5.0
+# The acknowledgements of so many checks count. Between two bursts, only slow peers send any.
+RECENT_CHECK_COUNT = 3
 # With more connected peers than this, answers to their small requests can *overload* the uplink.
 MAX_UNMONITORED_LINK_COUNT = 32
 # That takes this many connections with late acknowledgements in one interval. A dead peer has none.
@@ -85,6 +87,7 @@ class TransferMonitor:
         self._transfers: dict[Connection, _Transfer] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._congestion_seconds = 0.0  # that remain
+        self._recent_counts = deque[Counter[_Acknowledgement]](maxlen=RECENT_CHECK_COUNT)
         self._overload_seconds = 0.0  # for which it has lasted
         self._late_sum = self._timely_sum = 0.0  # decaying counts of acknowledgements
         self._timely_seconds = 0.0  # since the last check that found an overload
@@ -114,8 +117,7 @@ class TransferMonitor:
         states = {connection: connection.read_transfer_state() for connection in transfers}
         kinds = map(_classify_acknowledgement, transfers.values(), states.values())
         advancing, acknowledged = set(), Counter[_Acknowledgement](filter(None, kinds))
-        late_count = acknowledged.total() - acknowledged["timely"]
-        is_uplink_slow = late_count >= max(1, CONGESTED_FRACTION * acknowledged.total())
+        is_uplink_slow = self._check_uplink(acknowledged)
         for connection, transfer in transfers.items():
             state = states[connection]
             self._check_reception(connection.peer, transfer, state)
@@ -141,6 +143,13 @@ class TransferMonitor:
                 self._report_delay(SlowTransfer(connection.peer, transfer.outbound.seconds, False))
         if self._transfers or self.is_congested or is_overloaded:
             self._schedule_check()
+
+    def _check_uplink(self, counts: Counter[_Acknowledgement]) -> bool:
+        """Return whether this check has late acknowledgements, and the recent ones have enough."""
+        self._recent_counts.append(counts)
+        recent = sum(self._recent_counts, Counter[_Acknowledgement]())
+        is_slow = recent.total() - recent["timely"] >= CONGESTED_FRACTION * recent.total()
+        return is_slow and counts.total() > counts["timely"]
 
     def _check_overload(self, counts: Counter[_Acknowledgement]) -> bool:
         """Return whether the uplink may have been overloaded within `CONGESTION_SECONDS`."""
