@@ -36,8 +36,8 @@ So the cost follows the numbers of events:
 
 | event | CPU time, both sides |
 | --- | --- |
-| a frame | 0.5 to 0.7 ms |
-| a connection | 1.4 ms |
+| a frame | 0.7 ms (traced) |
+| a connection | about 2.4 ms (its share in one run, and the count of another); the Noise messages alone take 0.5 ms warm |
 | a check of timeouts | 1 to 1.5 ms |
 | a commit | 1 ms |
 
@@ -71,5 +71,6 @@ A rule of cluster version 8, such as a limit on the misses, would have been chea
 ## What stands in the way
 
 - **The profile is flat.** A frame passes through about 35 calls before its handler, and 45 on its way out. Each is an authorization, a bound or a measurement that a bug has called for.
-- **A heal opens each cut connection again**: 13,000 handshakes for 250 peers in 15 s (`0f476b8a`). A third of their cost is in `cryptography`. Resuming a session would save that, but needs a second handshake protocol.
+- **A heal opens each cut connection again**: 14,000 handshakes for 250 peers, with no pair repeated (`8e2c725d`). They are 31% of the CPU time from the heal to the admissions, during which the cores are saturated (`84d34d35`).
+  A third of their cost is in `cryptography`. Resuming a session would save that, but needs a second handshake protocol. The previous round's fold takes a further 8% of that time.
 - **Every check runs every component**, 20 to 160 times in a round with a fault. A component's timeouts depend on the state of others, so none can be skipped without a record of those dependencies.
