@@ -75,12 +75,14 @@ def build_slow_last_voter(
     silent_share: float = 0.0,
     min_voting_seconds: float | None = None,
     has_wrong_hints: bool = False,
+    has_slow_servers: bool = False,
 ) -> Workload:
     """`live_fleet_control`, where the last voter has a satellite or 128 kbit/s link.
 
     The two links take turns, and further slow voters submit just before. The last vote flips
     labels. With `silent_share`, peers that have voted fall silent while the slow votes are in
     transit. With `has_wrong_hints`, the roster declares 5,000 kbit/s for the 128 kbit/s links.
+    The slow voters are outbound-only or, with `has_slow_servers`, any peers.
     """
     control = live.build_live_fleet_control(
         peer_count,
@@ -89,7 +91,8 @@ def build_slow_last_voter(
         outbound_only_fraction=outbound_only_fraction,
         min_voting_seconds=min_voting_seconds,
     )
-    candidates = [peer for peer in shuffle_peers(peer_count, seed) if control.outbound_only[peer]]
+    is_eligible = control.outbound_only | bool(has_slow_servers)
+    candidates = [peer for peer in shuffle_peers(peer_count, seed) if is_eligible[peer]]
     slow_peers = candidates[: max(2, round(slow_share * peer_count))]
     links = list(control.links)
     for position, peer in enumerate(slow_peers):
