@@ -128,3 +128,10 @@ def test_replies_that_arrive_together_once_do_not_end_the_measurement_of_a_high_
     delays = iter([(0.1, 0)])
     peer = MeteredPeer(10_000, 1_000, lambda _: next(delays, (0, 0)))
     assert peer.run_until(10) == pytest.approx(1_000, rel=0.01)
+
+
+def test_thin_link_with_other_traffic_corrects_a_high_hint_after_three_samples():
+    random = Random(0)
+    peer = MeteredPeer(5_000, 128, lambda _: [random.uniform(0, 0.5)] * 2)
+    assert peer.run_until(60) == pytest.approx(128, rel=0.01)
+    assert peer.sample_count == 3

@@ -4,7 +4,8 @@ A *sample* sends an empty ping and a padded one back to back. Their round-trip t
 the time that the padding takes to send. A queue or a busy process can delay either reply, so one
 sample can be wrong in both directions. Delays only add, however. A *measurement* therefore repeats
 samples to one target until three have the minimum of both times, and takes the difference of the
-minima.
+minima. On a thin link, the peer's other traffic delays nearly every sample, but both requests
+alike. So three equal differences suffice there.
 
 A rate that contradicts the registry is reported with the next vote, and the next decision registers
 it. See journal/decisions/link-rates.md.
@@ -21,7 +22,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.links import Ping, PingPayload
 from tallynet.protocol.placement.layout import rotate_items
-from tallynet.protocol.placement.placement import MAX_KBPS, has_low_bandwidth
+from tallynet.protocol.placement.placement import LOW_BANDWIDTH_KBPS, MAX_KBPS, has_low_bandwidth
 
 PADDING_BYTES = 8_000  # fits TCP's initial congestion window, so slow start does not limit it
 # The target is the first of this many holders to reply: a slow or busy one would distort samples.
@@ -50,6 +51,10 @@ class _Sample(NamedTuple):
 
     empty_seconds: float
     padded_seconds: float
+
+    @property
+    def kbps(self) -> float:
+        return _compute_kbps(self.padded_seconds - self.empty_seconds)
 
 
 @dataclass
@@ -81,6 +86,12 @@ class _Measurement:
             for empty, padded in self.samples
         )
         return undelayed_count >= UNDELAYED_SAMPLE_COUNT
+
+    @property
+    def has_repeated_low_rate(self) -> bool:
+        kbps = self.minima.kbps
+        count = sum(_is_within_factor(s.kbps, kbps, CONFIRMATION_FACTOR) for s in self.samples)
+        return kbps < LOW_BANDWIDTH_KBPS and count >= UNDELAYED_SAMPLE_COUNT
 
 
 class UplinkMeter:
@@ -187,7 +198,7 @@ class UplinkMeter:
 
     def _evaluate_samples(self, measurement: _Measurement) -> None:
         minima, sample_count = measurement.minima, len(measurement.samples)
-        kbps = _compute_kbps(minima.padded_seconds - minima.empty_seconds)
+        kbps = minima.kbps
         lower_bound, registered_kbps = _compute_kbps(minima.padded_seconds), self._registered_kbps
         is_match = _is_within_factor(kbps, registered_kbps, CONFIRMATION_FACTOR)
         is_plausible = kbps <= lower_bound * MAX_GAIN_OVER_BOUND
@@ -195,7 +206,10 @@ class UplinkMeter:
         has_converged = is_certain or (is_match and is_plausible) or measurement.has_repeated_minima
         gain = MAX_GAIN_OVER_BOUND if has_converged else UNCONVERGED_GAIN_OVER_BOUND
         estimated_kbps = min(kbps, max(lower_bound * gain, registered_kbps))
-        if has_converged or sample_count == len(SAMPLE_DELAYS_SECONDS):
+        # Further samples would occupy the link for seconds, while rounds wait for it.
+        is_overstated = kbps * TOLERANCE_FACTOR < registered_kbps
+        is_overstated &= measurement.has_repeated_low_rate
+        if has_converged or is_overstated or sample_count == len(SAMPLE_DELAYS_SECONDS):
             self._estimated_kbps = estimated_kbps
             self._end_measurement(is_conclusive=has_converged and is_plausible)
         else:
