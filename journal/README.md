@@ -752,6 +752,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-702: a paused gateway cost a running phone its timely vote](bugs/vote-702-paused-gateway-costs-a-timely-vote.md)
 - [vote-703: a takeover at the straggler timeout lost a timely vote](bugs/vote-703-takeover-at-the-straggler-timeout.md)
 - [vote-763: a corrupt vote has the intact ones of its cell abandoned](bugs/vote-763-corrupt-vote-takes-its-cell-along.md)
+- [vote-904: an inventory misses a fragment that a count has fetched](bugs/vote-904-inventory-misses-a-fetched-fragment.md)
 - [vote-d17: two processes with one key dropped a vote in a cell of three](bugs/vote-d17-duplicated-key-in-a-cell-of-three.md)
 - [votes-31, votes-35: a checkpoint took the quorum from a round in a long straggler wait](bugs/votes-31-checkpoint-takes-the-quorum.md)
 - [votes-32, votes-34: the proposer forgot a silent gateway's phones too early](bugs/votes-32-isolated-gateway-grants-leases.md)

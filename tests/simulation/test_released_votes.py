@@ -5,16 +5,17 @@ from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.released_votes import MAX_RECOVERY_COUNT, ReleasedVotes
-from tallynet.protocol.interface import VoteState
+from tallynet.protocol.interface import Table, VoteState
 from tallynet.protocol.messages.blobs import StoreBlob
 from tallynet.protocol.messages.cell_log import CellClosed, CellRequest
-from tallynet.protocol.messages.dispersal import AdmitRequest, Receipts, StoreFragments
+from tallynet.protocol.messages.dispersal import AdmitRequest, Fragment, Receipts, StoreFragments
 from tallynet.protocol.messages.gateway import PhoneAdmitRequest
 from tallynet.protocol.messages.inventory import SealedMessage
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
+from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.phases import ROUND_TIMEOUT_SECONDS
 from tallynet.simulation.reference import hash_integers
@@ -85,6 +86,27 @@ def test_vote_is_recovered_when_one_holder_returns_long_after_the_abort(reaches_
     simulation.scheduler.advance_time(20)
 
     assert get_status(simulation, others[0]).progress.vote_count == len(voters) + 1
+
+
+def test_inventory_shows_a_fragment_that_a_count_has_fetched_after_the_first_poll():
+    simulation, servers, phones = start_fleet(12, 12, holders_per_cell=3)
+    cell, height = simulation.chain.epoch.layout.get_cell(phones[0]), simulation.chain.epoch.height
+    admit_votes(simulation, phones[:1])
+    rows = simulation.nodes[cell.holders[0]].storage.read_rows(Table.FRAGMENT, height).values()
+    (fragment,) = (item for row in rows for item in decode_value(row, list[Fragment]))
+    simulation.stop_peers([*cell.holders, phones[0]])
+    others = [peer for peer in servers if peer not in cell.holders]
+    submit_votes(simulation, others)
+    simulation.wait_until(lambda: simulation.chain.epoch.ledger.released, TIMEOUT_SECONDS, "abort")
+    simulation.scheduler.advance_time(20)
+    assert phones[0] not in simulation.chain.epoch.ledger.voters
+
+    states = simulation.nodes[others[0]].process.peer._height_states
+    states.get_store(height).add_fragments([fragment])
+
+    simulation.wait_until(
+        lambda: phones[0] in simulation.chain.epoch.ledger.voters, TIMEOUT_SECONDS, "the recovery"
+    )
 
 
 def release_votes_behind_a_relay():

@@ -267,7 +267,7 @@ class Peer:
             self._repair,
             self._forwarder,
             listed_vote,
-            InventoryReporter(disk, random, history),
+            InventoryReporter(disk, random, history, self._height_states.find_loaded_fragments),
             tunnel,
             self.versions,
             self.task_files.readiness,

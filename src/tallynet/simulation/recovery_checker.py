@@ -1,7 +1,8 @@
 """Checks that no `Final` omits a released vote that its reachable holders could supply."""
 
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.records.cell_log import VoteId
-from tallynet.protocol.records.decision import Abort, Decision, Final
+from tallynet.protocol.records.decision import Abort, AbortCause, Decision, Final
 from tallynet.simulation.redundancy import read_fragment_indices
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.violation import ViolationError
@@ -18,6 +19,7 @@ class RecoveryChecker:
             return
         omitted = self._chain.get_epoch(decision.height).registry.indices
         omitted -= decision.outcome.participants
+        omitted -= self._find_unstored_voters(decision)
         nodes = self._simulation.nodes
         holders = [p for p in decision.reachable if p in nodes and not nodes[p].disk_loss_count]
         for height in self._list_recoverable_heights(decision):
@@ -30,6 +32,20 @@ class RecoveryChecker:
                         f"height {height}, which the reachable peers {sorted(indices)} have"
                     )
                     raise ViolationError("recovery", detail)
+
+    def _find_unstored_voters(self, final: Decision) -> PeerSet:
+        """Return those that the round has given up, since it could not store their sum in time."""
+        voters, timeout = NO_PEERS, self._simulation.scenario.timing.tally_timeout_seconds
+        for decision in self._chain.decisions[: final.height - 1]:
+            if (
+                decision.round_number == final.round_number
+                and isinstance(outcome := decision.outcome, Abort)
+                and outcome.cause is AbortCause.UNSTORED_RECOVERY
+                and decision.quorum_age_ms >= 1000 * timeout
+            ):
+                for release in outcome.released:
+                    voters |= release.abandoned
+        return voters
 
     def _list_recoverable_heights(self, final: Decision) -> list[int]:
         """The votes from before a dropped sum or a reset of the codec must be submitted again."""

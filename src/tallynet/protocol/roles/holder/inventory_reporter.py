@@ -1,7 +1,7 @@
-"""Lists what this server's disk has of the open round's released heights."""
+"""Lists what this server has of the open round's released heights."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import reduce
 from itertools import islice
 from random import Random
@@ -10,6 +10,7 @@ from typing import NamedTuple
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.interface import Table
 from tallynet.protocol.records import inventory
 from tallynet.protocol.records.cell_log import CellState
 from tallynet.protocol.records.inventory import InventoryWindow, StoredVote
@@ -25,12 +26,23 @@ class _StoredHeight(NamedTuple):
     votes: dict[int, list[StoredVote]]  # by voter
     voters: PeerSet
     logged_voters: PeerSet
+    version: tuple[int, int]  # see `_get_version`
 
 
 class InventoryReporter:
-    """It outlives a height, so that the fragments of a released one are read at most once."""
+    """It outlives a height, so that the fragments of a released one are read at most once.
 
-    def __init__(self, disk: Disk, random: Random, history: History) -> None:
+    They are listed again only if a count has fetched further ones.
+    """
+
+    def __init__(
+        self,
+        disk: Disk,
+        random: Random,
+        history: History,
+        find_loaded_fragments: Callable[[int], FragmentStore | None],
+    ) -> None:
+        self._find_loaded_fragments = find_loaded_fragments
         self._disk = disk
         self._random = random
         self._history = history
@@ -55,6 +67,9 @@ class InventoryReporter:
         epoch = self._history.epoch
         if not epoch.ledger.released:
             return InventoryWindow()
+        for height in [h for h, s in self._stored.items() if s.version != self._get_version(h)]:
+            del self._stored[height]
+            self._window = (0, 0, InventoryWindow())
         if self._window[0] != epoch.height or self._window[1] != start_voter:
             if not self._load_heights():
                 return InventoryWindow((), start_voter)
@@ -65,6 +80,12 @@ class InventoryReporter:
             votes = (vote for item in heights for v in voters for vote in item.votes.get(v, ()))
             self._window = (epoch.height, start_voter, InventoryWindow(tuple(votes), stop_voter))
         return self._window[2]
+
+    def _get_version(self, height: int) -> tuple[int, int]:
+        """Return the number of its rows, and of the fragments that are only in memory."""
+        fragments = self._find_loaded_fragments(height)
+        row_count = len(self._disk.list_names(Table.FRAGMENT, height))
+        return row_count, 0 if fragments is None else fragments.unsaved_count
 
     def _iterate_heights(self) -> Iterable[_StoredHeight]:
         return map(self._stored.__getitem__, self._history.epoch.ledger.released)
@@ -79,7 +100,8 @@ class InventoryReporter:
         for height in sorted(self._history.epoch.ledger.released.keys() - self._stored.keys()):
             if loaded_count >= MAX_LOADED_WINDOW_COUNT * inventory.MAX_WINDOW_VOTER_COUNT:
                 return False
-            fragments = FragmentStore(self._disk, self._random, height)
+            if (fragments := self._find_loaded_fragments(height)) is None:
+                fragments = FragmentStore(self._disk, self._random, height)
             stored = self._stored[height] = self._list_votes(height, fragments)
             loaded_count += len(stored.votes)
         return True
@@ -94,4 +116,5 @@ class InventoryReporter:
             votes[vote[0]].append(StoredVote(height, *vote, indices, ballots.get(vote)))
         for items in votes.values():
             items.sort(key=lambda item: item.vote_id)
-        return _StoredHeight(dict(votes), PeerSet.from_indices(votes), state.voters)
+        version = self._get_version(height)
+        return _StoredHeight(dict(votes), PeerSet.from_indices(votes), state.voters, version)

@@ -59,6 +59,10 @@ class FragmentStore:
     def mean_fragment_bytes(self) -> int:
         return self._indexed_bytes // self._indexed_count if self.locations else 0
 
+    @property
+    def unsaved_count(self) -> int:
+        return len(self._unsaved)
+
     def set_listener(self, on_addition: Callable[[list[VoteKey]], None]) -> None:
         self._on_addition = on_addition
 

@@ -143,6 +143,9 @@ class HeightStates:
         """Otherwise `get_store` builds an epoch, and reads the height's index of fragments."""
         return height in self._stores
 
+    def find_loaded_fragments(self, height: int) -> FragmentStore | None:
+        return self._stores[height].fragment_store if height in self._stores else None
+
     def get_store(self, height: int) -> VoteStore:
         history, expiry = self._history, self._clock.now + self._timing.demand_lease_seconds
         self._expiries[height] = max(expiry, self._expiries.get(height, expiry))
