@@ -6,8 +6,12 @@ from tallynet.consensus.messages import NO_BALLOT
 from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.roles.proposer.supervisor import Phase, Supervisor
 from tallynet.protocol.services.tallying.height_states import HeightState
+
+# The suspicions are shared at once if they grow by this part, so a logarithmic number of times.
+MAX_GROWTH_DIVISOR = 16
 
 
 class TallyDemand:
@@ -59,12 +63,11 @@ class TallyDemand:
         if not self._clock.check_deadline(self._supervisor.start_times[Phase.TALLYING] + delay):
             return
         # Each change is passed on to all unfinished tasks, so changes are collected first.
-        interval = (
-            self._timing.poll_interval_seconds
-            if unreachable - self._shared
-            else self._timing.ping_timeout_seconds
-        )
-        if now >= self._sharing_time + interval:
+        added_count = len(unreachable - self._shared)
+        timing = self._timing
+        interval = timing.poll_interval_seconds if added_count else timing.ping_timeout_seconds
+        is_mass_loss = added_count >= max(MIN_SILENT_COUNT, len(self._shared) // MAX_GROWTH_DIVISOR)
+        if is_mass_loss or now >= self._sharing_time + interval:
             self._shared, self._sharing_time = unreachable, now
         is_settled = (
             self._supervisor.is_quorum_stable
