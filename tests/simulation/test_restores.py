@@ -1,11 +1,14 @@
 """After a loss of holders, the slices and counts of large votes are replaced at once."""
 
+import itertools
 from collections import Counter, defaultdict
 
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.messages.dispersal import CellView, StoreFragments
+from tallynet.protocol.messages.relay import RelayReply
 from tallynet.protocol.messages.tallying import (
     FragmentsRequest,
     RestoreRequest,
@@ -146,3 +149,63 @@ def test_count_goes_to_the_substitute_of_a_lost_consumer_before_the_last_cell_cl
     simulation.scheduler.advance_time(FIXED_RATES.demand_lease_seconds)
 
     assert [peer for _, peer, result in results if result.edge == edge] == [substitute]
+
+
+def test_substitute_of_two_slices_gets_both_from_the_disperser():
+    simulation, (cell,) = start_fleet()
+    for lost in itertools.combinations(cell.holders[: cell.slice_count], 2):
+        absent = PeerSet.from_indices(lost)
+        substitutes = {cell.list_slice_holders(cell.holders.index(p), absent)[0] for p in lost}
+        if len(substitutes) == 1 and cell.get_first_leader(HEIGHT) not in lost:
+            break
+    assert len(substitutes) == 1
+    simulation.stop_peers(lost)
+    first, *others = cell.other_voters
+    admit_votes(simulation, [first])
+    simulation.scheduler.advance_time(FIXED_RATES.ping_interval_seconds)
+    requests = record_messages(simulation, RestoreRequest)
+    admit_votes(simulation, others)
+    simulation.scheduler.advance_time(FIXED_RATES.ping_interval_seconds)
+
+    assert not requests
+
+
+@pytest.mark.parametrize(
+    ("lost_count", "has_proposal", "is_restored"),
+    [(MIN_SILENT_COUNT, False, True), (MIN_SILENT_COUNT, True, False), (1, False, False)],
+)
+def test_substitute_of_a_closed_cell_first_waits_for_a_demand(
+    lost_count, has_proposal, is_restored
+):
+    simulation, (cell,) = start_fleet()
+    substitute = get_substitute(cell, 0)
+    simulation.network.lost_types |= {RelayReply} if has_proposal else {TaskRequest, TaskResult}
+    submit_votes(simulation, cell.voters)
+    attempt = simulation.nodes[substitute].process.peer._attempt
+    while not attempt.holder.has_closed_set or attempt.relay.has_proposal() != has_proposal:
+        simulation.scheduler.advance_time(0.01)
+    absent = [cell.holders[0], *cell.holders[::-1][: lost_count - 1]]
+    assert not report_absence(simulation, cell, substitute, absent)
+    requests = record_messages(simulation, RestoreRequest)
+    simulation.scheduler.advance_time(FIXED_RATES.pull_delay_seconds)
+
+    assert any(sender == substitute for sender, _, _ in requests) == is_restored
+
+
+def test_proposer_passes_a_mass_loss_on_to_the_tasks_at_once():
+    simulation, cells = start_fleet(holders_per_cell=16)
+    simulation.network.lost_types.add(TaskResult)
+    admit_votes(simulation, simulation.nodes)
+    simulation.scheduler.advance_time(1)
+    proposer = next(simulation.chain.epoch.layout.iterate_proposers(HEIGHT))
+    roles = {proposer, *(cell.get_first_leader(HEIGHT) for cell in cells)}
+    first, *others = [peer for peer in cells[0].holders if peer not in roles][:9]
+    requests = record_messages(simulation, TaskRequest)
+    demand = simulation.nodes[proposer].process.peer._attempt._proposer._tally_demand
+    simulation.stop_peers([first])
+    while first not in demand._shared:
+        simulation.scheduler.advance_time(0.01)
+    simulation.stop_peers(others)
+    simulation.scheduler.advance_time(FIXED_RATES.poll_interval_seconds / 2)
+
+    assert any(set(others) <= set(request.unreachable) for _, _, request in requests)

@@ -200,6 +200,7 @@ class Attempt:
             height_state,
             cell_acceptor,
             freshness.record_degraded_height,
+            self.relay.has_proposal,
         )
         self._reminder = LeaderReminder(environment, detector, epoch, cell, cell_acceptor)
         self._router = router = Router(environment, detector, epoch)

@@ -51,6 +51,7 @@ class Holder:
         state: HeightState,
         acceptor: DurableAcceptor,
         report_degraded_height: Callable[[int], None],
+        has_proposal: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -68,7 +69,7 @@ class Holder:
         self._report_degraded_height = report_degraded_height
         self._states = CellStateCache()
         self._reporter = ReceiptReporter(environment, disk, cell, store)
-        self._standby = SliceStandby(environment, detector, cell, store, state)
+        self._standby = SliceStandby(environment, detector, cell, store, state, has_proposal)
         self.closing_time = -math.inf  # of the last sign that the cell is closing
         # For the fragments that the log shows as missing here. An earlier process may have had one.
         self._fragment_deadline = self._clock.now if acceptor.state.log.entries else math.inf

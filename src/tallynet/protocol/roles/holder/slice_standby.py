@@ -12,13 +12,14 @@ Both then need only the slices of the votes that their consumers lack.
 
 import itertools
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.task_graph import Task, TaskKind
 from tallynet.protocol.records.cell_log import Admissions, CellState
@@ -58,6 +59,7 @@ class SliceStandby:
         cell: Cell,
         store: VoteStore,
         state: HeightState,
+        has_proposal: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -70,19 +72,17 @@ class SliceStandby:
         self._counts = state.counts
         self._reconstruction = state.reconstruction
         self._batch_rebuilder = state.batch_rebuilder
+        self._has_proposal = has_proposal
         self._admissions: Admissions = {}
         self._is_closed = False  # whether the log, which may not be committed, has a closing entry
         self._examined_count = 0  # of `_admissions`
         self.is_streaming = False
         self._assignments: dict[int, _Assignment] | None = None  # by slice index, once needed
         self._absent = NO_PEERS
+        self._loss_time = -math.inf  # of the last change of the absent holders
+        self._has_returns = False  # whether that has listed a holder as present again
         self._activity_time = self._closed_time = self._streaming_time = math.inf
         state.counts.set_listener(self._handle_fragments)
-
-    @property
-    def _is_late(self) -> bool:
-        """Whether an executor that fell silent before the close is overdue."""
-        return self._clock.now > self._closed_time + 2 * self._detector.hedge_timeout_seconds
 
     @property
     def _is_minority(self) -> bool:
@@ -94,8 +94,8 @@ class SliceStandby:
         self._reconstruction.absent = absent
         if absent & (holders := self._cell.rule.members) != previous & holders:
             self._assign_slices()
-            if previous & holders <= absent:  # holders that return do so one by one
-                self._start_restores()
+            self._has_returns = not previous & holders <= absent
+            self._loss_time = self._clock.now
 
     def set_log(self, state: CellState, entry_count: int) -> None:
         """The counting follows in the next check, so that it does not delay the log's fsync."""
@@ -124,9 +124,10 @@ class SliceStandby:
         assignments = (self._assignments or {}).items()
         for slice_index, assignment in sorted(assignments, key=self._is_standby):
             is_requested = slice_index in requested
-            is_unfinished = assignment.gap_times and (assignment.stream or assignment.is_restoring)
-            if self._is_late and not (is_requested or is_unfinished):
+            if not (is_requested or self._is_due(slice_index, assignment)):
                 continue
+            if not self._has_returns:  # otherwise the slice's holder may be the next to return
+                assignment.is_restoring = self._replaces_holder(slice_index, assignment)
             if self.is_streaming or is_requested:
                 assignment.stream = self._runner.start_streaming(self._cell.index, slice_index)
             if assignment.stream is not None:
@@ -215,12 +216,25 @@ class SliceStandby:
             assignment.is_restoring = False
             self._runner.stop_counting(self._cell.index, slice_index)
 
-    def _start_restores(self) -> None:
-        if self._is_late or self._store.allows_hedges:
-            return
-        for slice_index, assignment in (self._assignments or {}).items():
-            if assignment.executor == self._index != self._cell.holders[slice_index]:
-                assignment.is_restoring = True
+    def _is_due(self, slice_index: int, assignment: _Assignment) -> bool:
+        """Return whether to work on the slice although no consumer has asked for it."""
+        if assignment.gap_times and (assignment.stream or assignment.is_restoring):
+            return True
+        if self._closed_time == math.inf or not self._replaces_holder(slice_index, assignment):
+            # By then an executor that fell silent before the close is overdue.
+            return self._clock.now <= self._closed_time + 2 * self._detector.hedge_timeout_seconds
+        # The lost holder has probably sent its count. The proposer demands those that are missing,
+        # unless another cell is open. Restoring the others too would delay these, or the labels.
+        return (
+            len(self._absent & self._cell.rule.members) >= MIN_SILENT_COUNT
+            and not self._has_proposal()
+            and self._clock.check_deadline(self._loss_time + self._timing.pull_delay_seconds)
+        )
+
+    def _replaces_holder(self, slice_index: int, assignment: _Assignment) -> bool:
+        """Return whether this peer counts a slice of large votes for an absent holder."""
+        is_substitute = assignment.executor == self._index != self._cell.holders[slice_index]
+        return is_substitute and not self._store.allows_hedges
 
     def _find_gaps(self, first_index: int) -> None:
         """The admissions before `first_index` have been examined for the present assignments."""
