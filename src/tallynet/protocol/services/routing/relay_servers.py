@@ -54,7 +54,9 @@ class RelayServers:
         layout, server = self._layout, broadcast.servers.get(child)
         candidates = layout.iterate_node_candidates(child)
         if server is not None and self._detector.was_heard_since(server, broadcast.start_time):
-            return self._detector.select_peer(itertools.chain([server], candidates))
+            is_probed = bool(layout.tree.get_child_nodes(child)) and self._is_stalled(broadcast, server)
+            wait_start = broadcast.start_time if is_probed else None
+            return self._detector.select_peer(itertools.chain([server], candidates), wait_start)
         is_large = broadcast.chunks.count_full_chunks(self._chunk_bytes) > LARGE_CHUNK_COUNT
         if is_large and needs_chunks and self._are_dialable(self._collect_child_acceptors(child)):
             first = list(itertools.islice(candidates, 3))  # the spare comes before the standby
@@ -98,6 +100,15 @@ class RelayServers:
         self._outbox.count_mark(Mark.RELAY_BYPASSED)
         self._clock.schedule_check(self._clock.now)
         return True
+
+    def _is_stalled(self, broadcast: Broadcast, server: int) -> bool:
+        """The replies of a whole subtree wait for `server`. Its kernel's wait behind no chunk."""
+        detector = self._detector
+        deadline = detector.get_heard_time(server) + detector.hedge_timeout_seconds / 2
+        if not broadcast.is_accept or server == self._index or self._clock.now < deadline:
+            return False
+        detector.survey_peers([server])
+        return detector.is_stalled(server)
 
     def _collect_child_acceptors(self, node: int) -> PeerSet:
         peers = (self._layout.ranked[child] for child in self._layout.tree.get_child_nodes(node))
