@@ -6,9 +6,13 @@ from random import Random
 import pytest
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.history import HistoryPage
 from tallynet.protocol.messages.relay import ChunkRequest, RelayChunk
 from tallynet.protocol.placement.chunk_sources import plan_chunk_sources
+from tallynet.protocol.placement.layout import Layout
+from tallynet.protocol.placement.placement import PLACEMENT_VERSION, Placement
+from tallynet.protocol.records.registry import Registry
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -123,3 +127,19 @@ def test_every_source_is_a_reachable_server_with_a_path_from_the_proposer():
         for _ in PEERS:
             sources = {peer: sources[source] for peer, source in sources.items()}
         assert set(sources.values()) == {proposer}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_thin_leaf_of_a_running_relay_needs_no_new_connection(seed):
+    registry = Registry(tuple(build_member(peer, get_uplink_kbps(peer)) for peer in range(1_000)))
+    placement = Placement(Settings(), registry, registry.indices, PLACEMENT_VERSION)
+    layout = Layout(Settings(), placement, registry.indices)
+    proposer = next(layout.iterate_proposers(0))
+    lost = PeerSet.from_indices({*Random(seed).sample(range(1_000), 300)} - {proposer})
+
+    sources = plan_chunk_sources(layout, proposer, lost)
+
+    thin_nodes = [node for node in sources if get_uplink_kbps(layout.ranked[node]) < MEDIUM_KBPS]
+    parents = {node: layout.ranked[layout.tree.get_parent_node(node)] for node in thin_nodes}
+    kept = [sources[node] == parent for node, parent in parents.items() if parent not in lost]
+    assert kept and all(kept)

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.placement.layout import Layout
+from tallynet.protocol.placement.placement import LOW_BANDWIDTH_KBPS
 from tallynet.protocol.placement.relay_tree import ROOT_NODE, RelayTree
 
 # The senders have capacity for so many copies for each 100 receivers. With less, the tree is deep.
@@ -47,6 +48,13 @@ class _Planner:
         self._loads = [0] * len(rates)
         self._senders: list[tuple[tuple[int, ...], int]] = []  # a heap, whose keys can be too low
 
+    def reserve_parents(self, leaves: list[int]) -> None:
+        """Let `leaves`, which cannot send, have the capacity of their parents before other nodes."""
+        for node in leaves:
+            if (source := self._get_parent_server(node)) != self._root and self._has_capacity(source):
+                self.sources[node] = source
+                self._loads[source] += 1
+
     def add_nodes(self, nodes: list[int]) -> None:
         """The last of `nodes` have the slowest links, for which a new connection costs most."""
         nodes = [node for node in reversed(nodes) if node not in self.sources]
@@ -54,14 +62,19 @@ class _Planner:
             self._add_edge(self._select_sender(), node)
 
     def _try_parent(self, node: int) -> bool:
-        parent = self._tree.get_parent_node(node)
-        source = self._root if parent == ROOT_NODE else self._substitutes.get(parent, parent)
+        parent, source = self._tree.get_parent_node(node), self._get_parent_server(node)
         # The root queues all chunks for the top level at once. Another subtree would start late.
         is_late = source == self._root and parent != ROOT_NODE and node < self._tree.inner_count
-        has_capacity = (self._loads[source] + 1) * self._copy_kbps <= self._rates[source]
-        if is_added := has_capacity and source in self.sources and not is_late:
+        if is_added := self._has_capacity(source) and source in self._depths and not is_late:
             self._add_edge(source, node)
         return is_added
+
+    def _get_parent_server(self, node: int) -> int:
+        parent = self._tree.get_parent_node(node)
+        return self._root if parent == ROOT_NODE else self._substitutes.get(parent, parent)
+
+    def _has_capacity(self, source: int) -> bool:
+        return (self._loads[source] + 1) * self._copy_kbps <= self._rates[source]
 
     def _add_edge(self, source: int, node: int) -> None:
         self.sources[node], self._depths[node] = source, self._depths[source] + 1
@@ -111,12 +124,17 @@ def plan_chunk_sources(layout: Layout, proposer: int, unreachable: PeerSet) -> M
     if not (substitutes or is_root_slow):
         return {}
     rates = placement.list_rates(np.searchsorted(placement.members.peers, peers).astype(np.int32))
+    is_thin = rates < LOW_BANDWIDTH_KBPS
     rates[is_lost | ~(placement.servers & layout.reachable).test_indices(peers)] = 0
     rates[root] = root_kbps
     nodes = np.flatnonzero(~is_lost)
     copy_kbps = _find_copy_rate(rates, len(nodes) * CAPACITY_PERCENT // 100, root_kbps)
-    planner = _Planner(tree, root, substitutes, rates.tolist(), copy_kbps)
     *levels, leaves = np.split(nodes, np.searchsorted(nodes, tree.level_starts[1:]))
+    # A thin leaf is the last to finish, and three round trips to a new source would add to that.
+    thin_leaves = leaves[is_thin[leaves] & (rates[leaves] < copy_kbps) & (leaves != root)]
+    rates[thin_leaves] = 0
+    planner = _Planner(tree, root, substitutes, rates.tolist(), copy_kbps)
+    planner.reserve_parents(thin_leaves.tolist())
     for level in levels:
         planner.add_nodes(level.tolist())
     planner.add_nodes(sorted(node for node in {*substitutes.values()} if rates[node]))
