@@ -197,3 +197,22 @@ def test_substitute_of_the_only_relay_announces_the_decision_to_a_child_that_it_
     run_round(simulation, simulation.nodes.keys() - {relay, child})
 
     assert senders
+
+
+def test_replies_bypass_a_relay_that_falls_silent_during_the_transfer_before_its_suspicion():
+    simulation = start_network(
+        60, FIXED_RATES, chunk_seconds=0.05, relay_chunk_bytes=16, quorum_percent=95
+    )
+    run_round(simulation, PEERS)
+    simulation.scheduler.advance_time(25)  # heartbeats measure the round trips
+    relay, cuts = simulation.chain.epoch.layout.ranked[0], []
+
+    def cut_off_relay(process, _, frame):
+        if process.index == relay and not cuts and getattr(frame[0], "index", None) == 8:
+            cuts.append(simulation.cut_off_peers([relay]))
+
+    simulation.hooks.on_send.append(cut_off_relay)
+    submit_votes(simulation, PEERS)
+    simulation.wait_until(lambda: cuts, TIMEOUT_SECONDS, "the cut")
+
+    simulation.wait_for_round(2, FIXED_RATES.ping_timeout_seconds)

@@ -51,7 +51,9 @@ class _Planner:
     def reserve_parents(self, leaves: list[int]) -> None:
         """Let `leaves`, which cannot send, have the capacity of their parents before other nodes."""
         for node in leaves:
-            if (source := self._get_parent_server(node)) != self._root and self._has_capacity(source):
+            if (source := self._get_parent_server(node)) != self._root and self._has_capacity(
+                source
+            ):
                 self.sources[node] = source
                 self._loads[source] += 1
 

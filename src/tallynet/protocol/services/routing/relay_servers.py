@@ -44,7 +44,7 @@ class RelayServers:
             self._detector.select_responder(self._layout.iterate_node_candidates(child), start_time)
 
     def select_server(self, broadcast: Broadcast, child: int, needs_chunks: bool) -> int | None:
-        """Probe the server of a subtree until it has answered; later probes wait behind chunks.
+        """Probe the server of a subtree until it has answered, and later if its connection stalls.
 
         If a probe waits long behind the first chunks for the other children, a large proposal is
         hedged only for the top level, whose subtrees the quorum may need.
@@ -54,7 +54,8 @@ class RelayServers:
         layout, server = self._layout, broadcast.servers.get(child)
         candidates = layout.iterate_node_candidates(child)
         if server is not None and self._detector.was_heard_since(server, broadcast.start_time):
-            is_probed = bool(layout.tree.get_child_nodes(child)) and self._is_stalled(broadcast, server)
+            is_inner = bool(layout.tree.get_child_nodes(child))
+            is_probed = broadcast.is_accept and is_inner and self._check_stall(server)
             wait_start = broadcast.start_time if is_probed else None
             return self._detector.select_peer(itertools.chain([server], candidates), wait_start)
         is_large = broadcast.chunks.count_full_chunks(self._chunk_bytes) > LARGE_CHUNK_COUNT
@@ -101,11 +102,14 @@ class RelayServers:
         self._clock.schedule_check(self._clock.now)
         return True
 
-    def _is_stalled(self, broadcast: Broadcast, server: int) -> bool:
-        """The replies of a whole subtree wait for `server`. Its kernel's wait behind no chunk."""
+    def _check_stall(self, server: int) -> bool:
+        """Ping `server` if it is silent, and return whether TCP gets no acknowledgement from it.
+
+        Unlike a pong, that does not wait behind the chunks of a slow connection.
+        """
         detector = self._detector
         deadline = detector.get_heard_time(server) + detector.hedge_timeout_seconds / 2
-        if not broadcast.is_accept or server == self._index or self._clock.now < deadline:
+        if server == self._index or self._clock.now < deadline:
             return False
         detector.survey_peers([server])
         return detector.is_stalled(server)
