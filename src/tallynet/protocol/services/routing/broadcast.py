@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from tallynet.consensus.messages import Accept, Ballot, Reply
+from tallynet.consensus.messages import Accept, Ballot, Log, Reply
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.relay import (
@@ -36,6 +36,7 @@ class Broadcast:
     transfer_time: float = -math.inf  # when a chunk last reached this node or a child
     reply_time: float = math.inf  # finite while there are replies to pass on
     has_plan: bool = False  # whether the chunks for the children follow `plan_chunk_sources`
+    sent_logs: tuple[Log, ...] = ()  # those of `reply` that the parent has been sent
     is_ended: bool = False  # by a later request or the end of the attempt; its timers do nothing
     servers: dict[int, int] = field(default_factory=dict)  # by child node
     chunk_counts: dict[int, int] = field(default_factory=dict)  # by child node, as last reported

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from tallynet.consensus.messages import Accept, Ballot, Prepare, Reply, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -221,7 +222,7 @@ class Relay:
                 # For `get_idle_deadline`.
                 self._clock.schedule_check(self._clock.now + self._timing.retry_delay_seconds)
         elif position == current.position:
-            current.send_reply = send_reply
+            current.send_reply, current.sent_logs = send_reply, ()
             current.expiry = self._clock.now + self._timing.demand_lease_seconds
             if not message.fallback_count:
                 self._stop_fallbacks(current)
@@ -512,7 +513,7 @@ class Relay:
                 message = RelayRequest(
                     self._height,
                     child,
-                    chunks.head,
+                    self._build_forwarded_request(broadcast),
                     suspicions,
                     chunks.tail_count,
                     chunks.entry_hash,
@@ -524,6 +525,14 @@ class Relay:
                 transfers.append((child, server, is_repeated))
         for child, server, is_repeated in transfers:  # a request would wait behind these chunks
             self._send_chunks(broadcast, child, server, broadcast.chunk_counts[child], is_repeated)
+
+    def _build_forwarded_request(self, broadcast: Broadcast) -> Request:
+        """This peer's own promise carries its accepted proposal, so its children's need not."""
+        request, log = broadcast.chunks.head, self._acceptor.state.log
+        is_own = broadcast.node == self._layout.get_node(self._index)
+        if is_own and isinstance(request, Prepare) and log.version > request.known_log.version:
+            return replace(request, known_log=log.log_id)
+        return request
 
     def _send_chunks(
         self, broadcast: Broadcast, child: int, server: int, start: int, is_repeated: bool

@@ -3,6 +3,8 @@
 import math
 from functools import partial
 
+from msgspec.structs import replace
+
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.relay import (
@@ -45,13 +47,17 @@ class RelayReplies:
         self._schedule_reply(broadcast, self._timing.poll_interval_seconds)
 
     def send_reply(self, broadcast: Broadcast) -> None:
-        broadcast.reply_time = math.inf
+        """A partial reply repeats no accepted proposal. A leader that lacks one adopts nothing."""
+        broadcast.reply_time, reply = math.inf, broadcast.reply
+        if broadcast.pending_nodes and reply.newer_logs and reply.newer_logs == broadcast.sent_logs:
+            reply = replace(reply, newer_logs=())
+        broadcast.sent_logs = broadcast.reply.newer_logs
         broadcast.send_reply(
             RelayReply(
                 self._height,
                 broadcast.node,
                 broadcast.is_accept,
-                broadcast.reply,
+                reply,
                 broadcast.unreachable - broadcast.reply.responders.members,
                 is_complete=not broadcast.pending_nodes,
                 evidence=broadcast.evidence,
