@@ -16,6 +16,7 @@ from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
+    admit_votes,
     record_messages,
     run_round,
     start_network,
@@ -216,3 +217,28 @@ def test_replies_bypass_a_relay_that_falls_silent_during_the_transfer_before_its
     simulation.wait_until(lambda: cuts, TIMEOUT_SECONDS, "the cut")
 
     simulation.wait_for_round(2, FIXED_RATES.ping_timeout_seconds)
+
+
+def test_outbound_only_peer_that_loses_both_parents_in_an_outage_gets_the_proposal():
+    members = [build_member(index, accepts_inbound=index < 40) for index in PEERS]
+    simulation = start_network(members, FIXED_RATES)
+    layout, height = simulation.chain.epoch.layout, simulation.chain.epoch.height
+    parents = list_informants(simulation, voter := select_voter(simulation))[:2]
+    roles = {layout.cells[0].get_first_leader(height), next(layout.iterate_proposers(height))}
+    others = [peer for peer in layout.ranked[39::-1] if peer not in {*roles, *parents}]
+    late_voter, last_voter, *lost = others[:12]
+    counts = Counter()
+    simulation.hooks.on_receive.append(
+        lambda process, _, frame: counts.update(map(type, frame) if process.index == voter else ())
+    )
+    admit_votes(simulation, set(PEERS) - {late_voter, last_voter})
+    simulation.cut_off_peers([*parents, *lost])
+    admit_votes(simulation, [late_voter])  # its leader then notices the outage
+    simulation.scheduler.advance_time(3)
+    counts.clear()
+    submit_votes(simulation, [last_voter])
+
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+
+    simulation.wait_for_catch_up([voter], TIMEOUT_SECONDS)
+    assert counts[RelayRequest] and not counts[HistoryPage]

@@ -120,6 +120,7 @@ class DecisionPath:
         if self._relay.has_proposal() and self._holder.has_closed_set:
             self._disperser.stop_sending()  # its fragments would only delay the labels
         self._probe_successors()
+        self._probe_parent()
         self._check_overdue_decision()
 
     def _schedule_outbound_notices(self, decided: Decided) -> None:
@@ -171,6 +172,21 @@ class DecisionPath:
             self._ping_count += 1
             self._outbox.count_mark(Mark.DECISION_OVERDUE)
             self._clock.schedule_tick()
+
+    def _probe_parent(self) -> None:
+        """In an outage, an outbound-only peer connects to the server of its parent node.
+
+        A substitute cannot dial it, and its next heartbeat would come after the proposal.
+        """
+        detector, layout = self._detector, self._epoch.layout
+        if not detector.has_outage or self._epoch.is_server(self._index):
+            return
+        node = layout.get_node(self._index)
+        if node is None or (parent := layout.tree.get_parent_node(node)) == ROOT_NODE:
+            return
+        server = detector.find_unsuspected(layout.iterate_node_candidates(parent))
+        if server is not None and not detector.was_heard_since(server, detector.outage_time):
+            detector.select_peer(layout.iterate_node_candidates(parent))
 
     def _probe_successors(self) -> None:
         """Find the silent peers on the way of the tally and the labels before those are sent."""
