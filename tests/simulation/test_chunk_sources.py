@@ -9,7 +9,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.history import HistoryPage
 from tallynet.protocol.messages.relay import ChunkRequest, RelayChunk
-from tallynet.protocol.placement.chunk_sources import plan_chunk_sources
+from tallynet.protocol.placement.chunk_sources import MAX_NODE_COUNT, plan_chunk_sources
 from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.placement.placement import PLACEMENT_VERSION, Placement
 from tallynet.protocol.records.registry import Registry
@@ -36,6 +36,12 @@ def get_uplink_kbps(peer):
 def start_mobile_network(**settings):
     members = [build_member(peer, get_uplink_kbps(peer)) for peer in PEERS]
     return start_network(members, FIXED_RATES, relay_chunk_bytes=16, **settings)
+
+
+def build_mobile_layout(peer_count):
+    registry = Registry(tuple(build_member(i, get_uplink_kbps(i)) for i in range(peer_count)))
+    placement = Placement(Settings(), registry, registry.indices, PLACEMENT_VERSION)
+    return Layout(Settings(), placement, registry.indices)
 
 
 def get_proposer(simulation):
@@ -131,9 +137,7 @@ def test_every_source_is_a_reachable_server_with_a_path_from_the_proposer():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_thin_leaf_of_a_running_relay_needs_no_new_connection(seed):
-    registry = Registry(tuple(build_member(peer, get_uplink_kbps(peer)) for peer in range(1_000)))
-    placement = Placement(Settings(), registry, registry.indices, PLACEMENT_VERSION)
-    layout = Layout(Settings(), placement, registry.indices)
+    layout = build_mobile_layout(1_000)
     proposer = next(layout.iterate_proposers(0))
     lost = PeerSet.from_indices({*Random(seed).sample(range(1_000), 300)} - {proposer})
 
@@ -143,3 +147,10 @@ def test_thin_leaf_of_a_running_relay_needs_no_new_connection(seed):
     parents = {node: layout.ranked[layout.tree.get_parent_node(node)] for node in thin_nodes}
     kept = [sources[node] == parent for node, parent in parents.items() if parent not in lost]
     assert kept and all(kept)
+
+
+def test_fleet_above_the_limit_has_no_plan():
+    layout = build_mobile_layout(MAX_NODE_COUNT + 1)
+    relay = PeerSet.from_index(layout.ranked[0])
+
+    assert not plan_chunk_sources(layout, next(layout.iterate_proposers(0)), relay)

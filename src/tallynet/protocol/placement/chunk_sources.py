@@ -24,6 +24,9 @@ from tallynet.protocol.placement.relay_tree import ROOT_NODE, RelayTree
 CAPACITY_PERCENT = 115
 # A proposer keeps its children unless it would take this much longer than the busiest relay.
 MAX_ROOT_LOAD_PERCENT = 150
+# A plan takes about 3 microseconds for each node, at each level of the tree in turn. In a larger
+# fleet, the children of a lost relay choose their sources by themselves.
+MAX_NODE_COUNT = 5_000
 
 
 class _Planner:
@@ -110,7 +113,7 @@ def plan_chunk_sources(layout: Layout, proposer: int, unreachable: PeerSet) -> M
     """Return the source peer of each reachable node, or nothing if the relay tree suffices."""
     tree, placement, ranked = layout.tree, layout.placement, layout.ranked
     root = layout.get_node(proposer)
-    if root is None or root >= tree.node_count or not tree.inner_count:
+    if root is None or not root < tree.node_count <= MAX_NODE_COUNT or not tree.inner_count:
         return {}
     unreachable -= PeerSet.from_index(proposer)
     peers = np.asarray(ranked[: tree.node_count])
