@@ -20,6 +20,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The search for a vote to carry over backs off without limit](decisions/carry-search-backoff.md) (superseded by [the ledger](decisions/ledger.md))
 - [Naming the chain in every message, and hashing stored bytes](decisions/chain-identity.md)
 - [The checks that changed after 0.3.0](decisions/checks-changed-after-0.3.0.md)
+- [Large labels after a mass failure](decisions/chunk-sources.md)
 - [Class names, and the arrays of a learner](decisions/class-names.md)
 - [What the close of the cells waits for](decisions/closing-the-cells.md)
 - [Rosters, and 40,000 peer directories](decisions/cluster-init.md)
@@ -410,6 +411,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [known-4: a restart lists a damaged blob again](bugs/known-4-restart-lists-a-damaged-blob-again.md)
 - [known-5: a cell of a few whole copies counts as fully redundant (open)](bugs/known-5-small-cell-has-a-null-status.md)
 - [known-6: a recovery cannot reach a key rotation over 1,000 orders after the backup (open)](bugs/known-6-recovery-cannot-reach-a-late-rotation.md)
+- [labels-1: a late reply to an old poll refuted the reports of a mass loss](bugs/labels-1-stale-reply-refutes-a-loss.md)
 - [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)
 - [leads-2: a tally was reported as lost while servers had a whole copy](bugs/leads-2-recovery-ignores-unrecorded-sum.md)
 - [leads-3: deleted blobs counted as redundant](bugs/leads-3-deleted-blobs-count-as-redundant.md)

@@ -52,11 +52,10 @@ class _Planner:
         self._senders: list[tuple[tuple[int, ...], int]] = []  # a heap, whose keys can be too low
 
     def reserve_parents(self, leaves: list[int]) -> None:
-        """Let `leaves`, which cannot send, have the capacity of their parents before other nodes."""
+        """Give `leaves`, which cannot send, their parents' capacity before any other node."""
         for node in leaves:
-            if (source := self._get_parent_server(node)) != self._root and self._has_capacity(
-                source
-            ):
+            source = self._get_parent_server(node)
+            if source != self._root and self._has_capacity(source):
                 self.sources[node] = source
                 self._loads[source] += 1
 
