@@ -71,7 +71,7 @@ TYPES_BY_ROLES = [
     (
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts Admission"
-        " LateVoteNotice OffloadedVote PartialVoteRequest PartialVoteReply"
+        " LateVoteNotice OffloadedVote PartialVoteRequest PartialVoteReply UploadComplete"
         " CellRequest CellClosed CellReply"
         " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal CountIncrement"
         " FragmentsRequest FragmentBatchRequest RestoreRequest TaskResult",

@@ -3,9 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.dispersal import (
+    DispersalRequest,
     PartialVoteReply,
     PartialVoteRequest,
     StoreFragments,
@@ -14,7 +16,7 @@ from tallynet.protocol.messages.dispersal import (
 )
 from tallynet.protocol.placement.delegation import iterate_delegates
 from tallynet.protocol.records.serialization import RemoteProtocolError
-from tallynet.protocol.services.dispersal.upload_parts import split_upload
+from tallynet.protocol.roles.voter.part_sender import split_upload
 from tallynet.protocol.versions import VERSION_8
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
@@ -108,6 +110,32 @@ def test_next_delegate_fetches_what_a_lost_one_has_forwarded():
     check_round(simulation)
 
 
+def test_resumed_upload_ends_once_its_delegate_has_the_vote():
+    simulation, cell, delegate = start_cell()
+    interrupt_upload(simulation, delegate)
+    parts = record_messages(simulation, UploadPart)
+
+    simulation.scheduler.advance_time(2 * UPLOAD_SECONDS)
+
+    assert 0 < sum(len(part.fragments) for _, _, part in parts) <= cell.slice_count // 2
+
+
+def test_request_of_the_leader_does_not_overtake_a_resumed_upload():
+    simulation, cell, delegate = start_cell()
+    simulation.network.lost_types |= {PartialVoteRequest}
+    interrupt_upload(simulation, delegate)
+    parts = record_messages(simulation, UploadPart)
+    requests = record_messages(simulation, DispersalRequest)
+    simulation.wait_until(lambda: parts, TIMEOUT_SECONDS, "the next upload")
+    request = DispersalRequest(HEIGHT, VOTER, parts[0][2].vote_id, {}, NO_PEERS)
+    deliver_message(simulation, cell.get_first_leader(HEIGHT), VOTER, request)
+
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+
+    assert (VOTER, parts[0][1]) in [(sender, destination) for sender, destination, _ in requests]
+    assert count_marks(simulation, Mark.VOTE_UPLOADED_AGAIN) == 0
+
+
 def test_third_upload_starts_with_fragments_that_neither_earlier_one_has_sent():
     upload = Upload(HEIGHT, bytes(16), [bytes([index]) * 2_000 for index in range(20)])
 
@@ -136,7 +164,7 @@ def test_corrupt_fragments_from_holders_enter_no_dispersal():
     simulation.wait_until(lambda: parts[-1][1] != delegate, TIMEOUT_SECONDS, "the next upload")
     simulation.scheduler.advance_time(1)
     (_, substitute, last_part), sent = parts[-1], record_messages(simulation, StoreFragments)
-    for _, _, part in parts:
+    for _, _, part in list(parts):
         for index, data in () if part.is_resumed else part.fragments.items():
             if cell.holders[index] not in (delegate, substitute):
                 reply = PartialVoteReply(HEIGHT, VOTER, last_part.vote_id, {index: data[::-1]})

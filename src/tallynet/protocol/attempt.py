@@ -39,6 +39,7 @@ from tallynet.protocol.messages.dispersal import (
     StoreFragments,
     Upload,
     UploadBase,
+    UploadComplete,
     UploadPart,
     UploadRequest,
 )
@@ -335,6 +336,7 @@ class Attempt:
             SlotFree: self.voter.handle_free_slot,
             Upload: cell_routing.handle_upload,
             UploadPart: assembler.handle_part,
+            UploadComplete: uploader.handle_completion,
             PartialVoteRequest: assembler.handle_request,
             PartialVoteReply: assembler.handle_reply,
             OffloadedVote: self._disperser.handle_offloaded_vote,

@@ -290,6 +290,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     dispersal.Upload: Sender.is_cell_voter,
     dispersal.UploadBase: Sender.is_cell_voter,
     dispersal.UploadPart: Sender.is_cell_voter,
+    dispersal.UploadComplete: Sender.is_cell_holder,
     dispersal.PartialVoteRequest: Sender.is_cell_holder,
     dispersal.PartialVoteReply: Sender.is_cell_holder,
     dispersal.LateVoteNotice: Sender.is_cell_leader,

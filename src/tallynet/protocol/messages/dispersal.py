@@ -123,6 +123,12 @@ class PartialVoteReply(AttemptMessage, tag=198):
     fragments: dict[Natural, bytes]  # by index
 
 
+class UploadComplete(AttemptMessage, tag=199):
+    """The sender has the receiver's whole vote, and needs no further part of a resumed upload."""
+
+    vote_id: VoteId
+
+
 class OffloadedVote(AttemptMessage, tag=132):
     """A vote as one slice, from its delegate. The receiver disperses it unless it is busy."""
 

@@ -16,6 +16,7 @@ from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
     DispersalSplit,
     Upload,
+    UploadComplete,
     UploadRequest,
 )
 from tallynet.protocol.placement.delegation import (
@@ -34,9 +35,9 @@ from tallynet.protocol.placement.placement import (
 )
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.roles.voter.late_delegates import LateDelegates
+from tallynet.protocol.roles.voter.part_sender import PartSender
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
-from tallynet.protocol.services.dispersal.upload_parts import split_upload
 from tallynet.protocol.versions import VERSION_8
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
@@ -90,7 +91,7 @@ class Uploader:
         # After a failed delegate: the leader, which reaches each holder that its admission needs.
         self._fallback: int | None = None
         self._upload_count = 0
-        self._stream_count = 0  # of the uploads in parts
+        self._parts = PartSender(environment, self._member)
         self._has_version_8 = epoch.settings.cluster_version >= VERSION_8
         self._slice_bytes = 0  # the mean of the vote
         self._cut_off_time: float | None = None  # when it turned to itself, for lack of any holder
@@ -167,7 +168,7 @@ class Uploader:
         if is_connected and is_fitting and delegate in self._cell.rule.members:
             self._delegate, self._session, self._upload_count = delegate, previous._session, 1
             self._arrival_time = previous._arrival_time
-            self._stream_count = previous._stream_count
+            self._parts = previous._parts
 
     def prepare_upload(self) -> None:
         """Call it on every check while this peer has no vote."""
@@ -193,7 +194,10 @@ class Uploader:
             self._cut_off_time = None
             self._disperser.handle_request(self._index, request)
         else:
-            self._outbox.send_message(delegate, request)
+            self._parts.forward_request(delegate, request)
+
+    def handle_completion(self, sender: int, message: UploadComplete) -> None:
+        self._parts.handle_completion(sender, message)
 
     def handle_upload_request(self, sender: int, request: UploadRequest) -> None:
         if request.is_own:
@@ -206,6 +210,7 @@ class Uploader:
 
     def _send_upload(self, delegate: int, full_upload: Upload, vector: Vector | None) -> Upload:
         """Return the form that `delegate` gets. A late vote also goes to its partner."""
+        self._parts.cancel_upload()
         upload, pair = self._encode_upload(delegate, full_upload, vector), self._pair
         seconds = estimate_upload_seconds(self._member, upload.byte_count)
         is_shared = not self._upload_count and len(pair) == 2 and delegate == pair[0]
@@ -221,9 +226,7 @@ class Uploader:
             copy = replace(copy, split=DispersalSplit(delegate, False, lead))
             self._send_copy(pair[1], copy, copy_time)
         elif upload is full_upload and self._should_stream(delegate, upload, vector):
-            for part in split_upload(upload, self._stream_count):
-                self._outbox.send_message(delegate, part)
-            self._stream_count += 1
+            self._parts.start_upload(delegate, upload)
         else:
             self._outbox.send_message(delegate, upload)
         for peer in pair:

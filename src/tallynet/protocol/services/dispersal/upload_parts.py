@@ -1,4 +1,4 @@
-"""Streams the large vote of a thin voter, whose upload takes seconds.
+"""Receives the large vote of a thin voter in parts, since its upload takes seconds.
 
 The delegate forwards the fragments of each part at once, so only the parity is left when the upload
 ends. If that delegate is lost, the holders keep them. The voter then sends the next delegate other
@@ -18,10 +18,9 @@ from tallynet.protocol.messages.dispersal import (
     Fragment,
     PartialVoteReply,
     PartialVoteRequest,
-    Upload,
+    UploadComplete,
     UploadPart,
 )
-from tallynet.protocol.placement.delegation import compute_slice_bytes
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -29,21 +28,6 @@ from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.fragment_sender import Dispersal
 from tallynet.protocol.services.dispersal.vote_quota import VoteQuota
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.erasure import select_fragments
-
-# Each part costs its delegate a wake-up, and the last one is forwarded only after the upload.
-MIN_PART_BYTES = 8_000
-
-
-def split_upload(upload: Upload, earlier_count: int) -> list[UploadPart]:
-    """The first upload has the slices. Further ones have parity, from each end in turn."""
-    count = len(upload.slices)
-    indices = range(count, 2 * count) if earlier_count else range(count)
-    indices = indices[::-1] if earlier_count % 2 else indices
-    fragments = select_fragments(upload.slices, indices)
-    step = -(-MIN_PART_BYTES // compute_slice_bytes(upload.slices))
-    parts = ({i: fragments[i] for i in indices[start:][:step]} for start in range(0, count, step))
-    return [UploadPart(upload.height, upload.vote_id, count, p, earlier_count > 0) for p in parts]
 
 
 @dataclass
@@ -128,6 +112,8 @@ class UploadAssembler:
         if slices := rebuild_slices(self._codec, self._cell, fragments, dispersal.vote_id):
             if not is_uploaded:
                 self._outbox.count_mark(Mark.UPLOAD_RESUMED)
+                message = UploadComplete(self._height, dispersal.vote_id)
+                self._outbox.send_message(dispersal.voter, message)
             del self._votes[dispersal.voter, dispersal.vote_id]
             self._disperser.complete_dispersal(dispersal, slices, vote.delivered)
         elif is_uploaded:
