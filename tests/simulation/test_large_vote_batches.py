@@ -6,19 +6,12 @@ from dataclasses import replace
 import pytest
 
 from tallynet.protocol.environment.outbox import PeerOutbox
-from tallynet.protocol.messages.dispersal import (
-    Admission,
-    ReceiptRequest,
-    StoreFragments,
-    Upload,
-    UploadPart,
-)
+from tallynet.protocol.messages.dispersal import StoreFragments, Upload, UploadPart
 from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.protocol.versions import VERSION_8
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
-    TIMEOUT_SECONDS,
     admit_votes,
     record_messages,
     run_round,
@@ -69,18 +62,6 @@ def test_batch_waits_for_no_voter_beyond_the_upload_time_of_the_slowest():
     assert not frames
     simulation.scheduler.advance_time(16_000 * 15 / 1000 / THIN - 0.3)
     assert len(frames) == len(cell.holders) - 1
-
-
-def test_full_batch_is_admitted_without_waiting_for_the_next_one():
-    simulation, _ = start_cell(MOBILE_RATES, probe_count=30_000)
-    simulation.network.lost_types |= {UploadPart}  # so the thin voters' votes stay pending
-    requests = record_messages(simulation, ReceiptRequest)
-    admissions = record_messages(simulation, Admission)
-    submit_votes(simulation, range(len(MOBILE_RATES)))
-
-    simulation.wait_until(lambda: admissions, TIMEOUT_SECONDS, "the first admission")
-
-    assert set(Counter(holder for _, holder, _ in requests).values()) == {1}
 
 
 def test_thin_voters_have_different_delegates():

@@ -67,7 +67,6 @@ from tallynet.protocol.versions import VERSION_8
 # The batch interval is that of a cell of this size. A smaller one may send as many frames a second.
 FULL_HOLDER_COUNT = 96
 MIN_BATCH_INTERVAL_FRACTION = 1 / 4  # each batch also costs every holder an fsync
-FULL_BATCH_FRACTION = 1 / 3  # of the cell's votes; so many do not wait for the next batch
 
 
 class CellLeader:
@@ -482,7 +481,6 @@ class CellLeader:
         proposed = self._log.proposed
         if proposed is None or proposed.is_closed:
             return
-        is_due = is_due or self._has_full_batch(proposed.admissions)
         if not is_due and self._closing.stage is ClosingStage.OPEN and self._has_pending_voter():
             return
         durable = self._tracker.durable.items()
@@ -505,12 +503,6 @@ class CellLeader:
             is_partial = bool(batch) and stored_count < requirement.minimum_count
             entry = CellEntry(batch, is_close, lacking_holders, is_partial)
             self._log.append_entry(entry, self._tracker.find_unreported_votes(batch))
-
-    def _has_full_batch(self, proposed: Admissions) -> bool:
-        """In a burst of large votes, most are durable a second before those of thin voters."""
-        durable, min_count = self._tracker.durable, FULL_BATCH_FRACTION * self._unlisted_count
-        is_large = len(durable) >= min_count and not self._store.allows_hedges
-        return is_large and len(durable.keys() - proposed.keys()) >= min_count
 
     def _handle_commit(self, added: Admissions) -> None:
         self._tracker.record_commit(added)
