@@ -1,7 +1,10 @@
 """A phone connects in any network, and recovers from a server list that it cannot use."""
 
 import socket
+import socketserver
 import ssl
+import threading
+import urllib.parse
 
 import pytest
 from cryptography import x509
@@ -141,11 +144,9 @@ def test_source_address_is_chosen_for_each_address_of_a_name(monkeypatch):
         if ":" not in address[0]:
             raise OSError("Network is unreachable")
 
-    addresses = {"gateway.test": ["127.0.0.1", "::1"], "0.0.0.0": ["0.0.0.0"]}
-    monkeypatch.setattr(transport, "resolve_host", addresses.__getitem__)
     monkeypatch.setattr(socket, "create_connection", refuse_ipv4)
 
-    transport.connect_socket("0.0.0.0", "gateway.test", 443, 1)
+    transport.connect_socket("0.0.0.0", ["127.0.0.1", "::1"], 443, 1)
 
     assert attempts == [("127.0.0.1", ("0.0.0.0", 0)), ("::1", None)]
 
@@ -174,6 +175,33 @@ def test_java_phone_connects_by_name(
         phone.set_vote(1, generate_vector(50))
 
         assert phone.run_visit(timeout=30 if expected == "VOTED" else 3) == [expected]
+
+
+@pytest.mark.parametrize("is_java", [False, True])
+def test_phone_leaves_an_address_that_accepts_connections_and_does_not_answer(
+    tmp_path, java_command, monkeypatch, is_java
+):
+    """phonetest-1. All servers share a name."""
+    host, addresses = "gateway.test", ["127.0.0.2", "127.0.0.1"]
+    (hosts_path := tmp_path / "hosts").write_text("".join(f"{a} {host}\n" for a in addresses))
+    command = [*java_command, f"-Djdk.net.hosts.file={hosts_path}"]
+    monkeypatch.setattr(transport, "resolve_host", lambda name: addresses if name == host else [])
+    with serve_mock_network(tmp_path, host) as network, start_command_loop(command) as run:
+        network.lists.clear()
+        network.publish_list(servers=replace_urls(network, "127.0.0.1", host))
+        path = tmp_path / "phone"
+        phone = JavaPhone(path, TASK, command, run) if is_java else PythonPhone(path, TASK)
+        network.enroll_phone(phone)
+        phone.set_vote(1, generate_vector(50))
+        port = urllib.parse.urlsplit(network.server_list.servers[0].url).port
+        with socketserver.TCPServer(
+            (addresses[0], port), socketserver.BaseRequestHandler
+        ) as server:
+            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+            try:
+                assert phone.run_visit(timeout=30) == ["VOTED"]
+            finally:
+                server.shutdown()
 
 
 @pytest.mark.parametrize("is_intermediate", [False, True])

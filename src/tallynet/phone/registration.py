@@ -24,6 +24,7 @@ from tallynet.runtime.handshake import (
     Exclusion,
     WireError,
 )
+from tallynet.runtime.hosts import resolve_host
 from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.statements import ServerList
 
@@ -97,7 +98,7 @@ class KeyRegistration:
         initiator = authenticator.start_handshake(server, b"", self._signing_key)
         with (
             connect_socket(
-                authenticator.member.host, server.host, server.port, timeout_seconds
+                authenticator.member.host, resolve_host(server.host), server.port, timeout_seconds
             ) as link,
             link.makefile("rb") as reader,
         ):

@@ -7,6 +7,7 @@ import socket
 import ssl
 import threading
 import urllib.parse
+from collections.abc import Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 
@@ -49,6 +50,7 @@ class HttpsTransport:
         self._lock = threading.Lock()
         self._endpoint: tuple[str, bytes] | None = None
         self._idle: list[_Connection] = []
+        self._failed_addresses: dict[str, str] = {}  # by host name: the last one
         self._exchanges: set[_Exchange] = set()
         self._is_closed = False
 
@@ -90,6 +92,11 @@ class HttpsTransport:
                     connection.close()
         is_complete = exchange.is_complete  # first, since a cancelled thread may still append
         status, content = exchange.status, bytes(exchange.content)
+        if (
+            status in (0, HTTPStatus.TOO_MANY_REQUESTS)
+            or status >= HTTPStatus.INTERNAL_SERVER_ERROR
+        ):
+            self._leave_address(connection)
         if status == 0:
             raise ServerError("no_answer", exchange.failure)
         if status not in (HTTPStatus.OK, HTTPStatus.ACCEPTED):
@@ -105,7 +112,16 @@ class HttpsTransport:
                 self._close_idle_connections()
             if self._idle:
                 return self._idle.pop()
-        return _Connection(*endpoint, self._source_host)
+        connection = _Connection(*endpoint, self._source_host)
+        connection.failed_address = self._failed_addresses.get(connection.host, "")
+        return connection
+
+    def _leave_address(self, connection: "_Connection") -> None:
+        """Several servers can share a name, so the next request goes to its next address."""
+        if connection.shared_address:
+            with self._lock:
+                self._failed_addresses[connection.host] = connection.shared_address
+                self._close_idle_connections()
 
     def _close_idle_connections(self) -> None:
         while self._idle:
@@ -113,14 +129,14 @@ class HttpsTransport:
 
 
 def connect_socket(
-    source_host: str, host: str, port: int, timeout_seconds: float | None
+    source_host: str, addresses: Sequence[str], port: int, timeout_seconds: float | None
 ) -> socket.socket:
-    """Try each address of `host`, from the source address that a peer would choose for it."""
+    """Try each of `addresses`, from the source address that a peer would choose for it."""
     source_addresses = []
     with contextlib.suppress(OSError):
         source_addresses = resolve_host(source_host) if source_host else []
     dialer, errors = Dialer(source_addresses, is_source_required=False), []
-    for address in resolve_host(host):
+    for address in addresses:
         source = dialer.select_source(address)
         try:
             return socket.create_connection(
@@ -128,7 +144,7 @@ def connect_socket(
             )
         except OSError as error:
             errors.append(error)
-    raise errors[0]  # that of the resolver's preferred address
+    raise errors[0]  # that of the preferred address
 
 
 def verify_server_certificate(url: str, tls_root: bytes) -> None:
@@ -146,11 +162,18 @@ class _Connection(http.client.HTTPSConnection):
             ssl.VERIFY_X509_TRUSTED_FIRST | ssl.VERIFY_X509_PARTIAL_CHAIN
         )
         self._source_host = source_host
+        self.failed_address = ""  # it is tried last
+        self.shared_address = ""  # the one that it has connected to, if the name has several
         super().__init__(address, context=self._tls_context)
 
     def connect(self) -> None:
         """A server that is down costs less time than a handshake on a slow link may take."""
-        with connect_socket(self._source_host, self.host, self.port, self.timeout) as tcp_socket:
+        addresses = resolve_host(self.host)
+        if self.failed_address in addresses:
+            start = addresses.index(self.failed_address) + 1
+            addresses = addresses[start:] + addresses[:start]
+        with connect_socket(self._source_host, addresses, self.port, self.timeout) as tcp_socket:
+            self.shared_address = tcp_socket.getpeername()[0] if len(addresses) > 1 else ""
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             tcp_socket.settimeout(SOCKET_TIMEOUT_SECONDS)
             name = self.host.removesuffix(".")  # a certificate has no trailing dot

@@ -28,9 +28,26 @@ final class AddressSelector extends SSLSocketFactory {
 
     private final SSLSocketFactory delegate;
     private final Map<String, Integer> failureCountsByHost = new ConcurrentHashMap<>();
+    // Of the names with several addresses: the index of the one that has accepted a connection.
+    private final Map<String, Integer> connectedIndicesByHost = new ConcurrentHashMap<>();
 
     AddressSelector(SSLSocketFactory delegate) {
         this.delegate = delegate;
+    }
+
+    /**
+     * Returns a factory that connects to the next address of {@code host}, which several servers
+     * can share. It is a new one, so that the platform reuses no connection to the last address.
+     */
+    AddressSelector leaveAddress(String host) {
+        Integer index = connectedIndicesByHost.get(host);
+        if (index == null) {
+            return this;
+        }
+        AddressSelector selector = new AddressSelector(delegate);
+        selector.failureCountsByHost.putAll(failureCountsByHost);
+        selector.failureCountsByHost.put(host, index + 1);
+        return selector;
     }
 
     /** {@code connection} has an instance of this class as its socket factory. */
@@ -63,6 +80,9 @@ final class AddressSelector extends SSLSocketFactory {
                     close();
                     failureCountsByHost.put(host, index + 1);
                     throw new AddressException(error, addresses.length);
+                }
+                if (addresses.length > 1) {
+                    connectedIndicesByHost.put(host, index);
                 }
             }
         };

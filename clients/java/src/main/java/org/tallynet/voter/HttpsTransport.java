@@ -42,7 +42,7 @@ final class HttpsTransport {
     }
 
     // The platform reuses a connection only with the same factory.
-    private SSLSocketFactory socketFactory;
+    private AddressSelector socketFactory;
     private byte[] factoryRoot;
 
     /** Sends a GET with {@code authorization} if {@code body} is null, and otherwise a PUT. */
@@ -79,6 +79,9 @@ final class HttpsTransport {
         }
         boolean isComplete = exchange.isComplete; // first, since a cancelled thread may still append
         int status = exchange.status;
+        if (status == 0 || status == 429 || status >= 500) {
+            socketFactory = socketFactory.leaveAddress(exchange.connection.getURL().getHost());
+        }
         if (status == 0) {
             throw new ServerFailure("no_answer", exchange.failure);
         }
