@@ -116,6 +116,19 @@ def test_no_medium_voter_uploads_a_vote_that_its_delegate_would_not_batch(settin
     assert {MOBILE_RATES[voter] for voter, _, _ in uploads + parts} == {THIN}
 
 
+def test_delegate_that_has_measured_a_slow_link_returns_the_votes_to_their_voters():
+    simulation, cell = start_cell(MOBILE_RATES)
+    delegates = get_large_delegates(simulation, cell)
+    ((delegate, _),) = Counter(delegates.values()).most_common(1)
+    voters = [v for v in list_peers(MOBILE_RATES, MEDIUM) if delegates[v] == delegate]
+    simulation.nodes[delegate].process.peer._detector.delays.record_uplink(MEDIUM)
+    frames = record_messages(simulation, StoreFragments)
+
+    admit_votes(simulation, voters)
+
+    assert {sender for sender, _, _ in frames} == set(voters) != set()
+
+
 @pytest.mark.parametrize("is_silent", [False, True])
 def test_voters_of_a_lost_delegate_are_counted(is_silent):
     simulation, cell = start_cell(MOBILE_RATES)

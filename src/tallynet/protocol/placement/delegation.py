@@ -74,6 +74,10 @@ def needs_delegate(member: Member, cell: Cell) -> bool:
     return not is_holder and (has_low_bandwidth(member) or not member.is_dialable)
 
 
+def can_disperse_large_vote(member: Member, cell: Cell) -> bool:
+    return not (has_low_bandwidth(member) or needs_delegate(member, cell))
+
+
 def uses_bases(member: Member, cell: Cell) -> bool:
     """Return whether a delegate keeps the vote of `member`, so that the next can be a revision."""
     voter_count = len(cell.holders) + len(cell.other_voters)
@@ -231,7 +235,7 @@ def _assign_large_votes(
     assigned = {
         voter: delegate
         for voter, delegate in delegates.items()
-        if has_low_bandwidth(members[voter]) or needs_delegate(members[voter], cell)
+        if not can_disperse_large_vote(members[voter], cell)
     }
     if not is_shared or layout.placement.version < 3:
         return assigned

@@ -90,6 +90,7 @@ class Uploader:
         self._failed_delegates: set[int] = set()  # reachable, but cut off from other holders
         # After a failed delegate: the leader, which reaches each holder that its admission needs.
         self._fallback: int | None = None
+        self._is_returned = False  # a delegate has refused the vote, since its own link is slow
         self._upload_count = 0
         self._parts = PartSender(environment, self._member)
         self._has_version_8 = epoch.settings.cluster_version >= VERSION_8
@@ -205,6 +206,10 @@ class Uploader:
         self._bases.remove_base((self._index, sender))
         if sender == self._delegate:
             self._outbox.count_mark(Mark.VOTE_UPLOADED_AGAIN)
+            is_returned = request.voter is None and sender == self._full_upload_delegate
+            if is_returned and sender not in self._failed_delegates:
+                self._failed_delegates.add(sender)
+                self._is_returned = True
             self._delegate = None
             self._clock.schedule_check(self._clock.now)
 
@@ -348,7 +353,7 @@ class Uploader:
                 yield from sorted(nearest, key=lambda peer: -get_rate(peer).bit_length())
             yield from delegates
         elif self._index in self._disperser.get_delegates(self._slice_bytes):
-            yield from itertools.islice(delegates, 2)
+            yield from itertools.islice(delegates, 0 if self._is_returned else 2)
         elif is_small and self._is_voting_ending():
             # Fast holders have no capacity for every vote, but the round waits for the last ones.
             get_rate = self._layout.placement.get_rate

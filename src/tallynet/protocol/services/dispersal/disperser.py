@@ -34,6 +34,8 @@ from tallynet.protocol.messages.dispersal import (
 )
 from tallynet.protocol.messages.gateway import PhoneUpload
 from tallynet.protocol.placement.delegation import (
+    can_disperse_large_vote,
+    compute_slice_bytes,
     count_first_fragments,
     get_delegates,
     is_replicated,
@@ -215,6 +217,9 @@ class Disperser:
             raise RemoteProtocolError(f"{split} does not fit cell {self._cell.index}")
         if len(upload.slices) not in (1, self._cell.slice_count):
             raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
+        if self._should_return_upload(sender, upload):
+            self._outbox.send_message(sender, UploadRequest(self._epoch.height))
+            return
         slices, vector = upload.slices, None
         if sender != self._index:
             if (vector := self._decode_upload(sender, upload)) is None:
@@ -275,6 +280,17 @@ class Disperser:
             if self._dispersals.get(dispersals.popleft().voter) is oldest:
                 del self._dispersals[oldest.voter]
             self._on_eviction(oldest.voter, oldest.vote_id)
+
+    def _should_return_upload(self, voter: int, upload: Upload) -> bool:
+        """Under half of the registered rate, this peer takes longer than `voter` itself would."""
+        members, measured_kbps = self._epoch.registry.members, self._detector.delays.measured_kbps
+        return (
+            0 < 2 * measured_kbps < self._epoch.layout.placement.get_rate(self._index)
+            and len(upload.slices) == self._cell.slice_count > 1
+            and not is_worth_batching(upload.slices)
+            and can_disperse_large_vote(members[voter], self._cell)
+            and self.get_delegates(compute_slice_bytes(upload.slices)).get(voter) == self._index
+        )
 
     def _decode_upload(self, sender: int, upload: Upload) -> Vector | None:
         """An admitted vote that no holder can count would cost the attempt."""
