@@ -12,7 +12,7 @@ else waits for the last vote. speed.md has the measurements of each option.
 | --- | --- | --- |
 | Each peer disperses its own vote; only thin peers use a delegate | none | The baseline: 260 packets a peer. |
 | **Medium peers use a fast delegate too, which sends one message for 3 to 4 votes** | One more copy of the vote, and up to 0.6 s of waiting for a batch | 160 packets a peer and equal bytes. The gain in time is within the noise. |
-| The same for incompressible votes | 0.5 V more a peer (calculated) | Not done: above 1,000 bytes a slice, a peer disperses its own. |
+| The same for incompressible votes | 0.5 V more a peer (calculated) | Not done at first: above 1,000 bytes a slice, a peer dispersed its own. [It was built later.](batched-large-votes.md) |
 | **A thin peer codes against its previous vote** | The delegate decodes and encodes again: about 11 ms | Uploads of 15 KB (largest 23) become 5 to 7 KB (largest 8 to 11). That is 0.45 s less for the last vote (calculated). At 1,000 processes on 32 cores no gain is measurable, because CPU time decides there. |
 | The same for medium peers | 5 ms more a peer, for 0.09 s (calculated) | Not done. |
 | Cells of 64 holders | A random loss of 30% of 1,000 peers costs some cell its majority in 0.44% of cases, not 0.007%, and can make retained tallies unreadable | About 10% faster, and 8% fewer bytes. Off by default: `--holders-per-cell 64`. |
