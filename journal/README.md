@@ -635,6 +635,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [pages-3, 6 and 8: smaller errors of the dashboard and of `cluster status`](bugs/pages-3-misleading-dashboard.md)
 - [pages-5: a restart hid a stall for a whole period](bugs/pages-5-restart-hides-a-stall.md)
 - [phonetest-1: phones stayed with one gateway of a shared name](bugs/phonetest-1-shared-name-pins-one-gateway.md)
+- [phonetest-2 to 4: further server lists that strand a phone](bugs/phonetest-2-lists-that-strand-a-phone.md)
 - [pilot-1: new phones that ship the announced task stop the rounds](bugs/pilot-1-new-phones-with-the-announced-task.md)
 - [pilot-2: a visit votes text that its user has deleted](bugs/pilot-2-visit-votes-deleted-text.md)
 - [pilot-3: a mistyped removal locked out a future phone](bugs/pilot-3-removal-of-an-unissued-index.md)

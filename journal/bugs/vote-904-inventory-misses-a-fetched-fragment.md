@@ -6,4 +6,4 @@
 - **Fix:** The inventory includes the fragments in memory, and is listed again when their number or that of the rows changes.
 - **Test:** `test_inventory_shows_a_fragment_that_a_count_has_fetched_after_the_first_poll`.
 
-The same check also failed on seed 7447, for a vote that the round gave up after 300 s without a majority of the servers. That is the documented bound, so the check now excuses exactly those votes.
+The same check also failed on seed 7447, for a vote that the round gave up after 300 s without a majority of the servers. That is the documented bound, so the check now excuses those votes. A second reader, a model, found the first excuse too wide; it now also names the height, and counts the servers that the abort lists.

@@ -64,6 +64,22 @@ def test_phone_gets_the_list_that_corrects_an_unusable_one(
     assert phone.run_visit() == ["VOTED"]
 
 
+def test_visits_begin_at_different_fallback_addresses(network, phone):
+    """phonetest-2. A visit may end before it has asked them all."""
+    phone.run_visit()
+    network.publish_list(servers=replace_urls(network, "127.0.0.1:", "127.0.0.1:x"))
+    phone.run_visit()
+    first_servers = set()
+    for _ in range(30):
+        network.requests.clear()
+        phone.run_visit(timeout=1)
+        first_servers |= {request.server for request in network.requests[:1]}
+        if len(first_servers) > 1:
+            break
+
+    assert len(first_servers) > 1
+
+
 def test_phone_forgets_old_addresses_once_a_new_one_has_answered(network, phone):
     phone.run_visit()
     network.publish_list(

@@ -7,8 +7,10 @@ import subprocess
 import sys
 
 import pytest
+from cryptography import x509
 
 from tallynet.cluster.gateway_authority import read_tls_root
+from tallynet.cluster.gateways import normalize_url
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.phone import Application, Outcome, Phone
@@ -40,6 +42,12 @@ def test_request_has_the_normalized_url(tmp_path, url, expected):
         assert "percent-encoded" in output
     else:
         assert f'"{expected}"' in (path / "gateway-request.json").read_text()
+
+
+def test_host_that_java_refuses_is_refused():
+    """phonetest-4."""
+    with pytest.raises(OperatorError, match="hyphen"):
+        normalize_url("https://gateway-.test")
 
 
 @pytest.mark.parametrize(
@@ -79,6 +87,28 @@ def test_change_of_the_authority_strands_no_phone(tmp_path, free_ports):
         report = Phone(phone).run_visit(Application(), 30)
 
     assert report.outcome in (Outcome.ENROLLING, Outcome.NOT_VOTED)
+
+
+def test_removal_of_the_last_usable_gateway_is_refused(tmp_path):
+    """phonetest-3."""
+    with create_network(tmp_path / "network", 2, 0) as network:
+        install_certificate(network.get_path(1), "root")
+        network.start_servers([0, 1])
+        arguments = ("gateway", "publish", network.directory, network.get_path(0), "--remove", 0)
+
+        assert "phones would refuse these gateways" in run_command(*arguments, exit_code=1)
+
+
+def test_certificate_that_java_refuses_is_refused(tmp_path):
+    """phonetest-4."""
+    (root_path := tmp_path / "root.pem").write_bytes(encode_pem(ROOT))
+    only_key_agreement = x509.KeyUsage(*(index == 4 for index in range(9)))
+    with create_network(tmp_path / "network", 1, 0) as network:
+        install_certificate(server := network.get_path(0), "root", key_usage=only_key_agreement)
+        network.start_servers([0])
+        arguments = ("gateway", "publish", network.directory, server, "--tls-root", root_path)
+
+        assert "lacks digitalSignature" in run_command(*arguments, exit_code=1)
 
 
 def test_gateway_reports_the_expiry_of_its_certificate(tmp_path):

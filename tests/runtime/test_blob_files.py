@@ -134,3 +134,17 @@ async def test_damaged_blob_stays_unlisted_after_a_restart(tmp_path):
     await store_rows(tmp_path)
     with open_database(tmp_path) as storage:
         assert storage.read_row(FIRST) == ROWS[FIRST]
+
+
+@run_async
+async def test_damaged_blob_is_deleted_by_the_next_commit(tmp_path):
+    """phonetest-5."""
+    await store_rows(tmp_path)
+    path = tmp_path / BLOB_DIRECTORY_NAME / "1/61"
+    path.write_bytes(path.read_bytes().replace(b"first", b"firsu"))
+    with open_database(tmp_path) as storage:
+        storage.read_row(FIRST)
+    with open_database(tmp_path) as storage:
+        await write_batch(storage, WriteBatch({VOTE: b"another fragment"}, {}))
+
+    assert list_files(tmp_path) == ["1/62", "2/61"]

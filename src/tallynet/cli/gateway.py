@@ -9,7 +9,7 @@ import click
 from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE, PORT, SECONDS
 from tallynet.cli.signing import check_output_path, decision_timeout_option, print_wait_notice
 from tallynet.client import Client
-from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, read_tls_root
+from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, allows_signatures, read_tls_root
 from tallynet.cluster.gateways import (
     REQUEST_NAME,
     GatewayRequest,
@@ -133,7 +133,7 @@ def publish_list(
     client = Client.from_peer_directory(peer_directory)
     if not (added or is_existing_path(directory / SERVER_LIST_NAME)):
         added = _read_initial_requests(directory, client)
-    if added or root is not None:
+    if added or removed or root is not None:
         _check_tls_certificates(directory, client, added, removed, root)
     orders = sign_server_list(directory, client, added, removed, root, first_replaced_round or 0)
     newest = submit_server_list(directory, client, orders, timeout)
@@ -168,8 +168,9 @@ def _check_tls_certificates(
     refusals = []
     for url in dict.fromkeys(urls.values()):
         try:
-            verify_server_certificate(url, root)
-            return
+            if allows_signatures(verify_server_certificate(url, root)):
+                return
+            refusals.append(f"  {url}: its keyUsage lacks digitalSignature")
         except ssl.SSLCertVerificationError as error:
             refusals.append(f"  {url}: {error.verify_message}")
         except OSError:

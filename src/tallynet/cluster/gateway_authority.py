@@ -80,6 +80,12 @@ class GatewayAuthority:
         return builder.sign(self._tls_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
 
+def allows_signatures(certificate: bytes) -> bool:
+    """Java refuses a server whose certificate has a `keyUsage` without `digitalSignature`."""
+    values = (item.value for item in x509.load_der_x509_certificate(certificate).extensions)
+    return all(value.digital_signature for value in values if isinstance(value, x509.KeyUsage))
+
+
 def read_tls_root(path: Path) -> bytes:
     """Return the PEM certificate of `path` in DER."""
     return parse_file(path, _parse_root).public_bytes(serialization.Encoding.DER)

@@ -76,6 +76,8 @@ def normalize_url(url: str) -> str:
     host, parts = parse_url_host(url := url.strip().rstrip("/")), urllib.parse.urlsplit(url)
     if not (url.isprintable() and _URL_PATH.fullmatch(parts.path)):
         raise OperatorError(f"the URL is {url!r}; expected other characters to be percent-encoded")
+    if any(label.endswith("-") for label in host.split(".")):  # Java refuses it
+        raise OperatorError(f"the URL is {url!r}; expected no part of its host to end in a hyphen")
     port = "" if parts.port is None else f":{parts.port}"
     return f"https://{_format_host(host)}{port}{parts.path}"
 

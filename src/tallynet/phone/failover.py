@@ -59,6 +59,7 @@ class Failover:
         self._overloaded_urls: set[str] = set()  # a part of them
         self._refusing_urls: dict[str, str] = {}  # by error code
         self._backoff_seconds = 1.0
+        self._fallback_index: int | None = None
 
     @property
     def remaining_seconds(self) -> float:
@@ -89,6 +90,13 @@ class Failover:
             self._failed_urls.clear()
             self._overloaded_urls.clear()
         return None
+
+    def select_fallback_index(self, count: int) -> int:
+        """Each visit begins at a random one, since its deadline may not allow for all `count`."""
+        if self._fallback_index is None:
+            self._fallback_index = self._platform.random.randrange(count)
+        self._fallback_index += 1
+        return self._fallback_index % count
 
     def get_retry_delay(self, url: str) -> float:
         now = self._platform.read_time()

@@ -179,7 +179,7 @@ class Session:
             item for item in (state.fallback_list, state.server_list) if item and item != newest
         )
         if endpoints := [(url, item) for item in lists for url in _list_urls(item)]:
-            url, address_list = endpoints[(state.voter + failover.failure_count) % len(endpoints)]
+            url, address_list = endpoints[failover.select_fallback_index(len(endpoints))]
             query: dict[str, int | str] = {"after": state.last_final_round, "decided": 1}
             try:
                 await self.send_request(url, "state", None, query, address_list=address_list)

@@ -147,11 +147,12 @@ def connect_socket(
     raise errors[0]  # that of the preferred address
 
 
-def verify_server_certificate(url: str, tls_root: bytes) -> None:
-    """Raise `ssl.SSLCertVerificationError` if a phone would, or another `OSError`."""
+def verify_server_certificate(url: str, tls_root: bytes) -> bytes:
+    """Return it in DER. Raise `ssl.SSLCertVerificationError` if a phone would, or an `OSError`."""
     with contextlib.closing(_Connection(urllib.parse.urlsplit(url).netloc, tls_root, "")) as link:
         link.timeout = CONNECT_TIMEOUT_SECONDS
         link.connect()
+        return link.sock.getpeercert(binary_form=True) or b""
 
 
 class _Connection(http.client.HTTPSConnection):

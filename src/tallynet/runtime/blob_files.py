@@ -11,6 +11,7 @@ import os
 import re
 import shutil
 import time
+from collections import deque
 from pathlib import Path
 
 from tallynet.protocol.interface import Key, Table, WriteBatch
@@ -39,6 +40,7 @@ class BlobFiles:
         self._path = state_path / BLOB_DIRECTORY_NAME
         self._names: dict[int, set[bytes]] = {}  # by round: of the files that are fsynced
         self._unreadable_keys: set[Key] = set()  # no longer listed, but the error may pass
+        self._damaged_keys: deque[Key] = deque()  # for the writer's thread to delete
         self._versions: dict[int, tuple[int, int]] = {}  # by round: its inode and ctime, as listed
         (self._path / PARTIAL_NAME).unlink(missing_ok=True)  # its sum may be erased since
         for round_number in self.list_rounds():
@@ -65,6 +67,7 @@ class BlobFiles:
             return value
         log_warning("blob_damaged", path=str(self.get_path(key)))
         self._names[key.number].remove(key.name)
+        self._damaged_keys.append(key)
         with contextlib.suppress(OSError):  # the disk may be full, or the directory deleted
             create_file(path := self._get_marker_path(key), b"")
             sync_directory(path.parent)
@@ -115,6 +118,12 @@ class BlobFiles:
 
     def delete_files(self, batch: WriteBatch) -> None:
         """It syncs nothing: a file that a crash brings back is deleted again."""
+        while self._damaged_keys:  # they are unlisted, so the erasure of their sum would miss them
+            path = self.get_path(key := self._damaged_keys.popleft())
+            with contextlib.suppress(OSError):
+                if _decode_file(key, path.read_bytes()) is None:  # it may have been replaced
+                    path.unlink()
+                    self._get_marker_path(key).unlink()
         for key in batch.deletions:
             self.get_path(key).unlink(missing_ok=True)
             self._get_marker_path(key).unlink(missing_ok=True)

@@ -19,32 +19,33 @@ class RecoveryChecker:
             return
         omitted = self._chain.get_epoch(decision.height).registry.indices
         omitted -= decision.outcome.participants
-        omitted -= self._find_unstored_voters(decision)
         nodes = self._simulation.nodes
         holders = [p for p in decision.reachable if p in nodes and not nodes[p].disk_loss_count]
         for height in self._list_recoverable_heights(decision):
             slice_count = self._chain.get_epoch(height).layout.slice_count
+            voters = omitted - self._find_unstored_voters(decision, height)
             for vote, indices in read_fragment_indices(self._simulation, height, holders).items():
                 is_complete = len(set().union(*indices.values())) >= slice_count
-                if vote[0] in omitted and is_complete and self._is_intact_admission(height, vote):
+                if vote[0] in voters and is_complete and self._is_intact_admission(height, vote):
                     detail = (
                         f"round {decision.round_number} omits the vote of peer {vote[0]} at "
                         f"height {height}, which the reachable peers {sorted(indices)} have"
                     )
                     raise ViolationError("recovery", detail)
 
-    def _find_unstored_voters(self, final: Decision) -> PeerSet:
-        """Return those that the round has given up, since it could not store their sum in time."""
+    def _find_unstored_voters(self, final: Decision, height: int) -> PeerSet:
+        """Return the votes of `height` that the round gave up without a majority of the servers."""
         voters, timeout = NO_PEERS, self._simulation.scenario.timing.tally_timeout_seconds
-        for decision in self._chain.decisions[: final.height - 1]:
+        for decision in self._chain.decisions[height - 1 : final.height - 1]:
+            servers = self._chain.get_epoch(decision.height).registry.servers
             if (
-                decision.round_number == final.round_number
-                and isinstance(outcome := decision.outcome, Abort)
+                isinstance(outcome := decision.outcome, Abort)
                 and outcome.cause is AbortCause.UNSTORED_RECOVERY
                 and decision.quorum_age_ms >= 1000 * timeout
+                and 2 * len(servers & decision.reachable) <= len(servers)
             ):
                 for release in outcome.released:
-                    voters |= release.abandoned
+                    voters |= release.abandoned if release.height == height else NO_PEERS
         return voters
 
     def _list_recoverable_heights(self, final: Decision) -> list[int]:

@@ -30,6 +30,7 @@ final class Failover {
     private final Map<String, String> refusingUrlsByCode = new HashMap<>();
     private int passCount;
     private int failureCount;
+    private int fallbackIndex = -1;
 
     /** {@code retryTimesByUrl} outlives the visit. */
     Failover(long timeoutMillis, Map<String, Long> retryTimesByUrl) {
@@ -41,8 +42,10 @@ final class Failover {
         return deadlineMillis - readClockMillis();
     }
 
-    int getFailureCount() {
-        return failureCount;
+    /** Each visit begins at a random one, since its deadline may not allow for all. */
+    int selectFallbackIndex(int count) {
+        fallbackIndex = fallbackIndex < 0 ? random.nextInt(count) : fallbackIndex + 1;
+        return fallbackIndex % count;
     }
 
     int getConnectTimeoutMillis() {

@@ -67,7 +67,7 @@ final class Gateways {
      * The newest addresses may be unusable, so this asks one other address for later lists. It gets
      * nothing else, since the operator may have withdrawn its TLS authority.
      */
-    void fetchListsFromFallback(int voter) throws IOException {
+    void fetchListsFromFallback() throws IOException {
         List<Map.Entry<ServerList, Server>> endpoints = new ArrayList<>();
         for (ServerList list : new ServerList[] {state.fallbackList, state.serverList}) {
             if (list != null && list != getAddressList()) {
@@ -78,7 +78,7 @@ final class Gateways {
             return;
         }
         Map.Entry<ServerList, Server> endpoint =
-                endpoints.get((voter + failover.getFailureCount()) % endpoints.size());
+                endpoints.get(failover.selectFallbackIndex(endpoints.size()));
         String query = "&decided=1&after=" + state.lastFinalRound;
         try {
             sendRequest(endpoint.getKey(), endpoint.getValue(), "state", query, null);

@@ -63,7 +63,7 @@ final class Visit {
             logFailure(server, failure);
             failover.recordFailure(server, failure, gateways.listServers());
             if (failover.getRetryDelayMillis(server) == 0) { // otherwise that address works
-                gateways.fetchListsFromFallback(voter);
+                gateways.fetchListsFromFallback();
             }
         }
         return state.contradiction == null ? Outcome.TIMED_OUT : Outcome.FORKED;
