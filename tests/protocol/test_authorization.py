@@ -74,6 +74,7 @@ TYPES_BY_ROLES = [
         " LateVoteNotice OffloadedVote PartialVoteRequest PartialVoteReply UploadComplete"
         " CellRequest CellClosed CellReply"
         " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal CountIncrement"
+        " HealNotice"
         " FragmentsRequest FragmentBatchRequest RestoreRequest TaskResult",
     ),
 ]

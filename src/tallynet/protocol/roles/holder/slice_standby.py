@@ -269,7 +269,10 @@ class SliceStandby:
         if assignment.is_restoring:  # a redirected copy precedes the admission, if there is one
             self._pull_slices(slice_index, assignment, 0)
         elif assignment.executor == self._index:
-            self._pull_slices(slice_index, assignment, self._detector.hedge_timeout_seconds)
+            delay = self._detector.hedge_timeout_seconds
+            if self._detector.is_healing:  # the dispersers are sending these slices
+                delay = max(delay, self._timing.ping_interval_seconds)
+            self._pull_slices(slice_index, assignment, delay)
         elif self._closed_time == math.inf and not is_streamable(self._store, self._cell):
             self._pull_slices(slice_index, assignment, self._timing.pull_delay_seconds)
 

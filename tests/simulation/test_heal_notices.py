@@ -1,0 +1,153 @@
+"""Each side's leader announces a heal, which then costs one wave of fragments and one ballot."""
+
+import pytest
+
+from tallynet.consensus.messages import Prepare
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.messages.cell_log import CellRequest
+from tallynet.protocol.messages.dispersal import (
+    CellView,
+    DispersalRequest,
+    HealNotice,
+    StoreFragments,
+)
+from tallynet.protocol.roles.leader.heal_announcer import MIN_RETURN_COUNT
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    deliver_message,
+    record_messages,
+    start_network,
+    submit_votes,
+)
+
+PEER_COUNT = 36
+HEIGHT = 2
+
+
+def start_cell(**settings):
+    """Return the simulation, and the candidates for the leader of its only cell."""
+    simulation = start_network(PEER_COUNT, FIXED_RATES, straggler_timeout_seconds=400, **settings)
+    (cell,) = simulation.chain.epoch.layout.cells
+    return simulation, list(cell.iterate_leaders(HEIGHT))
+
+
+def get_peer(simulation, index):
+    return simulation.nodes[index].process.peer
+
+
+def split_voting_cell(simulation, leaders, seconds=30):
+    """Return the cut between two halves, neither of which can admit a vote."""
+    cut = simulation.cut_off_peers(leaders[1::2])
+    submit_votes(simulation, leaders)
+    simulation.scheduler.advance_time(seconds)
+    return cut
+
+
+def test_dispersers_send_each_missed_fragment_once_and_without_a_request():
+    simulation, leaders = start_cell()
+    simulation.network.remove_cut(split_voting_cell(simulation, leaders))
+    requests = record_messages(simulation, DispersalRequest)
+    messages = record_messages(simulation, StoreFragments)
+    record = simulation.wait_for_round(1, TIMEOUT_SECONDS)
+
+    assert len(record.counted) == PEER_COUNT
+    assert not requests
+    # A connection that only the other side has closed loses its first frame.
+    missed_count = PEER_COUNT * PEER_COUNT // 2
+    assert sum(len(message.fragments) for _, _, message in messages) < missed_count + PEER_COUNT
+
+
+def test_no_view_names_a_returning_holder_as_absent():
+    simulation, leaders = start_cell()
+    cuts = [simulation.cut_off_peers([peer]) for peer in leaders[-14:]]
+    submit_votes(simulation, leaders[:4])
+    simulation.scheduler.advance_time(30)
+    detector, views = get_peer(simulation, leaders[0])._detector, None
+    for count, (peer, cut) in enumerate(zip(leaders[-14:], cuts, strict=True), 1):
+        simulation.network.remove_cut(cut)
+        detector.record_message(peer)
+        if count == MIN_RETURN_COUNT:
+            views = record_messages(simulation, CellView)
+        simulation.scheduler.advance_time(0.3)
+
+    assert {view.absent for _, _, view in views} - {None} == {NO_PEERS}
+
+
+def test_peers_that_stay_cut_off_are_suspected_throughout_and_return_to_the_view():
+    simulation, leaders = start_cell()
+    cut = simulation.cut_off_peers(leaders[-14:-8])
+    simulation.cut_off_peers(lost := PeerSet.from_indices(leaders[-8:]))
+    submit_votes(simulation, leaders[:4])
+    simulation.scheduler.advance_time(30)
+    simulation.network.remove_cut(cut)
+    notices = record_messages(simulation, HealNotice)
+    for _ in range(100):
+        simulation.scheduler.advance_time(0.1)
+        assert lost <= get_peer(simulation, leaders[0])._detector.suspected
+
+    assert notices and all(lost <= notice.returning for _, _, notice in notices)
+    assert get_peer(simulation, leaders[2])._attempt._cell_routing.absent == lost
+
+
+def test_leader_finds_the_ballot_of_the_other_side_before_its_first_entry():
+    simulation, leaders = start_cell()
+    simulation.scheduler.advance_time(5)
+    simulation.network.lost_types.add(StoreFragments)
+    simulation.network.remove_cut(split_voting_cell(simulation, leaders))
+    requests = record_messages(simulation, CellRequest)
+    simulation.scheduler.advance_time(FIXED_RATES.max_retry_delay_seconds)
+    simulation.network.lost_types.clear()
+    later_requests = record_messages(simulation, CellRequest)
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+
+    assert any(type(message.request) is Prepare for _, _, message in requests)
+    assert not any(type(m.request) is Prepare and m.height == HEIGHT for _, _, m in later_requests)
+
+
+def test_notice_restarts_the_delay_of_a_backup_that_has_never_led():
+    simulation, (leader, backup, *others) = start_cell()
+    peer = get_peer(simulation, backup)
+    election = peer._attempt.cell_leader._election
+    for second in range(20):
+        simulation.scheduler.advance_time(1)
+        if second == 10:
+            notice = HealNotice(HEIGHT, PeerSet.from_indices(others[-8:]), NO_PEERS)
+            deliver_message(simulation, leader, backup, notice)
+        peer.handle_timeout(simulation.nodes[backup].process.clock.read_time())
+        election.add_request(others[0])
+        assert not election.should_lead()
+
+
+def test_notices_about_flapping_holders_become_rare():
+    simulation, leaders = start_cell()
+    submit_votes(simulation, leaders[:4])
+    notices = record_messages(simulation, HealNotice)
+    for _ in range(12):
+        cut = simulation.cut_off_peers(leaders[-12:])
+        simulation.scheduler.advance_time(14)
+        simulation.network.remove_cut(cut)
+        simulation.scheduler.advance_time(4)
+
+    assert 2 <= sum(receiver == leaders[1] for _, receiver, _ in notices) <= 7
+
+
+@pytest.mark.parametrize("cluster_version", [7, 8])
+def test_only_version_8_has_notices(cluster_version):
+    simulation, leaders = start_cell(cluster_version=cluster_version)
+    simulation.network.remove_cut(split_voting_cell(simulation, leaders))
+    notices = record_messages(simulation, HealNotice)
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+
+    assert bool(notices) == (cluster_version == 8)
+
+
+def test_background_transfers_yield_to_the_round_after_a_notice():
+    simulation, (leader, *_, peer) = start_cell()
+    simulation.scheduler.advance_time(10)
+    gate = get_peer(simulation, peer)._blobs.gate
+    assert gate.check_gate()
+    deliver_message(simulation, leader, peer, HealNotice(HEIGHT, NO_PEERS, NO_PEERS))
+    simulation.scheduler.advance_time(1)
+
+    assert not gate.check_gate()
