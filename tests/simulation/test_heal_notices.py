@@ -11,6 +11,7 @@ from tallynet.protocol.messages.dispersal import (
     HealNotice,
     StoreFragments,
 )
+from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.roles.leader.heal_announcer import MIN_RETURN_COUNT
 from tests.simulation.support import (
     FIXED_RATES,
@@ -140,6 +141,25 @@ def test_only_version_8_has_notices(cluster_version):
     simulation.wait_for_round(1, TIMEOUT_SECONDS)
 
     assert bool(notices) == (cluster_version == 8)
+
+
+@pytest.mark.parametrize("has_notice", [False, True])
+def test_first_reset_after_a_notice_loses_no_message_and_causes_no_suspicion(has_notice):
+    simulation, (leader, *_, sender, receiver) = start_cell()
+    if has_notice:
+        notice = HealNotice(HEIGHT, PeerSet.from_index(receiver), NO_PEERS)
+        deliver_message(simulation, leader, sender, notice)
+    simulation.scheduler.advance_time(1)
+    peer, clock = get_peer(simulation, sender), simulation.nodes[sender].process.clock
+    peer._outbox.send_message(receiver, message := Pong(HEIGHT, request_id=7))
+    peer.collect_effects()
+    outcomes = []
+    for _ in range(2):
+        peer.handle_connection_failure(receiver, clock.read_time())
+        is_repeated = (receiver, peer.tag_message(message)) in peer.collect_effects().messages
+        outcomes.append((is_repeated, receiver in peer._detector.suspected))
+
+    assert outcomes == [(has_notice, not has_notice), (False, True)]
 
 
 def test_background_transfers_yield_to_the_round_after_a_notice():

@@ -302,6 +302,9 @@ class PeerMonitor:
         for _ in range(MIN_SILENT_COUNT):
             self._outage.record_return()
 
+    def withdraw_suspicion(self, peer: int) -> None:
+        self._end_suspicions(PeerSet.from_index(peer))
+
     def handle_new_height(self, reachable: PeerSet, absent: PeerSet) -> None:
         """The decision lists the acceptors as `reachable` or `absent`."""
         self._end_suspicions(reachable)
