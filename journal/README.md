@@ -56,6 +56,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [A gateway's worker processes](decisions/gateway-workers.md)
 - [Gateways and the voter protocol](decisions/gateway.md)
 - [One black-box harness](decisions/harness.md)
+- [A heal is one event](decisions/heal.md)
 - [Standbys and hedges in place of timeouts](decisions/hedges.md)
 - [Reaching the holders of released votes through another peer](decisions/holder-tunnel.md)
 - [One HTTP server](decisions/http-server.md)

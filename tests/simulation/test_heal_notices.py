@@ -12,6 +12,7 @@ from tallynet.protocol.messages.dispersal import (
     StoreFragments,
 )
 from tallynet.protocol.messages.links import Pong
+from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.roles.leader.heal_announcer import MIN_RETURN_COUNT
 from tests.simulation.support import (
     FIXED_RATES,
@@ -171,3 +172,17 @@ def test_background_transfers_yield_to_the_round_after_a_notice():
     simulation.scheduler.advance_time(1)
 
     assert not gate.check_gate()
+
+
+def test_checkpoint_that_the_other_side_has_begun_waits_for_no_timeout():
+    simulation, (leader, *_) = start_cell()
+    proposer = next(simulation.chain.epoch.layout.iterate_proposers(HEIGHT))
+    supervisor = get_peer(simulation, proposer)._attempt._proposer.supervisor
+    cells = PeerSet.from_index(0)
+    supervisor.handle_report(
+        CellReport(HEIGHT, level=1, cells=cells, closed_set_checksums={0: 0}, is_checkpoint=True)
+    )
+    assert supervisor.build_checkpoint(NO_PEERS) is None
+    deliver_message(simulation, leader, proposer, HealNotice(HEIGHT, NO_PEERS, NO_PEERS))
+
+    assert supervisor.build_checkpoint(NO_PEERS) is not None
