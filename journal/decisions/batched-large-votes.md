@@ -55,16 +55,26 @@ The first change gains only CPU time. Counts from 250 traced peers on a busy mac
 | all frames | 28,900 | 16,800 |
 | pairs of peers that exchanged a frame | 10,300 | 6,300 |
 
-Its first form, with nothing else changed, took 27 s of CPU time there in place of 40 s, and 28.5 in place of 31 s in round 2, beside a fold. Those are single runs.
+Timed against its parent, in `mass_dropout` with 250 peers on 8 cores of an otherwise idle machine, three seeds. The host was contended in the first.
+
+| change | figure | parent | with it |
+| --- | --- | --- | --- |
+| 1 (`2d7d4a10`) | round 1: CPU time of a peer, ms | 221, 223, 242 | 185, 167, 187 |
+| | round 1: labels at p99, s | 13.45, 10.47, 12.54 | 13.74, 9.78, 11.68 |
+| | round 1: worst upload, V | 17, 15, 15 | 22, 20, 20 |
+| 2 and 3, not yet paced (`9c723143`) | round 1: labels at p99, s | 13.33, 8.94, 11.63 | 12.77, 9.75, 11.25 |
+| | round 2 | 12.33, 10.35, 12.10 | 10.99, 8.96, 11.08 |
+
+So the gains in CPU time and in round 2 are shown, and those in round 1's time are within the noise: the restores then took most of it. The pacing and changes 4 and 5 were compared only in the simulator.
 [The performance page](../../docs/performance.md) has the times of 1,000 peers.
 
 ## What it costs
 
-- The mean upload grows by 0.35 V, and the worst by 2 V (simulated) to 4 V (real, 250 peers). Fast peers now send all fragments.
+- The mean upload grows by 0.35 V, and the worst by 2 V (simulated) to 5 V (real, with a kill). Fast peers now send all fragments.
 - A medium voter can lose its delegate. It then uploads for 0.8 s more, while the thin voters resume.
 - With shuffled rates in the roster, round 1 takes 36.7 and 60.3 s against 33.6 and 57.6 s without any batching. From round 2 on it is faster.
 - Without CPU time, the median acknowledgement comes 0.6 s later, since it falls into the leader's next batch. On 250 real peers it came earlier.
-  `mass_dropout` kills at the median in round 2, so **its fault now comes just before or after the cells close**, where it used to interrupt the thin voters' uploads.
+  `mass_dropout` kills at the median in round 2, so **that fault now comes at another stage**: at the close in the simulator, and during the thin voters' parity on real peers. It used to interrupt their uploads.
 - Simulated fleets of 5, 10, 20 and 60 peers, and one with 60% behind NAT, are as fast or 0.1 s faster. `keyboard` is unchanged, and `live_fleet` with 200 peers differs by under 0.15 s either way.
 
 ## Options that were not built
@@ -88,12 +98,12 @@ Calculated for one cell, which sent 12,500 frames of fragments, and now sends ab
 - **An entry as soon as a third of the votes are durable** acknowledged the median vote 0.65 s earlier. No round ended sooner, and each holder paid a frame and an fsync, so it was reverted (`67f3c6c6`).
   It also moved the fault of `mass_dropout` 0.65 s ahead, into the thin uploads. The rows above with a kill at 3.0 s were measured with it.
 - **The unneeded rest of a second upload was thought harmless.** It filled the thin uplink for 2 s, and the voter's announcement to a new leader waited behind it. That cancelled the gain in two of three seeds.
-- **A third upload sent the slices again**, which the holders had. One of 18 voters of a traced round had chosen a second dead delegate, and was the last.
+- **A third upload sent the slices again**, which the holders had. One voter of a traced round had chosen a second dead delegate, and was the last.
 - **A batch waited although its delegate's uplink was the limit**, because the slack counted only the awaited votes. That was found by reading, and has no measured gain.
 
 ## What stands in the way
 
-On 250 traced peers, the last admission of round 1 came after 4.15 to 4.5 s in four runs, against 7.3 s in one run before. The machine was busy, and these builds have other gains in CPU time too. Beyond the floor of 3.65 s:
+On 250 traced peers, 99% of round 1's votes were acknowledged after 4.3 to 4.6 s in five runs, against 7.5 s in one run before. The machine was busy, and these builds have other gains in CPU time too, so that is no timing. Beyond the floor of 3.65 s:
 
 - The uploads leave 0.3 to 0.6 s after the submits, since all peers parse, encode and save their votes at once.
 - The leader's five batches take a fifth of the remaining 20 s of CPU time. Its requests also find outages, so they were kept.
