@@ -9,7 +9,7 @@ from tallynet.protocol.messages.dispersal import (
     StoreFragments,
     Upload,
 )
-from tallynet.protocol.messages.links import Ping
+from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
 from tallynet.protocol.placement import delegation
 from tallynet.simulation.scenario import build_member
@@ -17,6 +17,7 @@ from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
+    deliver_message,
     get_status,
     list_checkpoints,
     record_messages,
@@ -176,3 +177,23 @@ def test_leader_pings_each_admitted_voter_that_has_survived_an_outage_once():
     pinged = [peer for sender, peer in routes if sender == leader and peer in outbound_only]
     assert sorted(pinged) == list(outbound_only)
     assert not any((peer, leader) in routes for peer in outbound_only)
+
+
+@pytest.mark.usefixtures("large_votes")
+def test_second_delegate_gets_the_redirection_that_has_preceded_its_upload():
+    simulation, cell, leaders = start_cell()
+    delegate = get_delegate(simulation, cell)
+    lost = PeerSet.from_indices([delegate, *leaders[-LOST_COUNT:]])
+    simulation.network.lost_types |= {StoreFragments, CellView}
+    uploads = record_messages(simulation, Upload)
+    submit_votes(simulation, [THIN_VOTER])
+    simulation.scheduler.advance_time(0.3)
+    simulation.cut_off_peers([delegate])
+    requests = record_messages(simulation, DispersalRequest)
+    request = DispersalRequest(HEIGHT, THIN_VOTER, uploads[0][2].vote_id, {}, lost)
+    get_peer(simulation, THIN_VOTER)._detector.handle_message(1, Pong(HEIGHT, outage_seconds=15))
+    deliver_message(simulation, leaders[0], THIN_VOTER, request)
+    simulation.scheduler.advance_time(1)
+
+    recipients = [peer for _, peer, item in requests if item.unreachable == lost]
+    assert [peer for _, peer, _ in uploads] == [delegate, recipients[-1]]

@@ -85,6 +85,7 @@ class Uploader:
         self._session = 0  # with it, at that time
         self._arrival_time = math.inf  # of that upload, at the latest
         self._request_time = -math.inf  # of the last `DispersalRequest`
+        self._redirection: DispersalRequest | None = None  # the last one, if it names lost holders
         self._stall_time = math.inf  # since when the connection to `_delegate` is stalled
         self._full_upload_delegate: int | None = None  # of the last upload, unless that was a delta
         self._failed_delegates: set[int] = set()  # reachable, but cut off from other holders
@@ -157,6 +158,7 @@ class Uploader:
             self._arrival_time = self._clock.now + ping_delay_seconds
         self._full_upload_delegate = delegate if upload.base_id is None else None
         self._upload_count += 1
+        self._repeat_redirection(delegate)
 
     def continue_upload(self, previous: "Uploader") -> None:
         """After a checkpoint, the delegate of `previous` goes on; see running_uploads.py."""
@@ -183,6 +185,7 @@ class Uploader:
         """Pass the request on. It follows the upload on one connection, so it cannot overtake."""
         self._detector.adopt_suspicions(request.unreachable)
         self._awaited_holders = list(request.placements.values())[:MAX_WATCHED_HOLDER_COUNT]
+        self._redirection = request if len(request.unreachable) >= MIN_SILENT_COUNT else None
         self._exclude_request_gap()
         if (delegate := self._delegate) is None:
             return
@@ -212,6 +215,12 @@ class Uploader:
                 self._is_returned = True
             self._delegate = None
             self._clock.schedule_check(self._clock.now)
+
+    def _repeat_redirection(self, delegate: int) -> None:
+        """The leader has sent it once, and the new `delegate` may not yet know the lost holders."""
+        is_recent = self._clock.now < self._request_time + self._timing.ping_interval_seconds
+        if self._redirection is not None and is_recent and delegate != self._index:
+            self._parts.forward_request(delegate, self._redirection)
 
     def _send_upload(self, delegate: int, full_upload: Upload, vector: Vector | None) -> Upload:
         """Return the form that `delegate` gets. A late vote also goes to its partner."""
