@@ -143,22 +143,6 @@ def test_only_an_upload_below_its_registered_rate_delays_the_suspicion_of_its_vo
     assert bool(process.peer._detector.delays.get_delay(THIN_VOTER)) == has_allowance
 
 
-def test_fragments_of_holders_that_fail_in_quick_succession_are_redirected_once():
-    simulation, _, leaders = start_cell()
-    simulation.network.lost_types.add(StoreFragments)
-    submit_votes(simulation, [leaders[1]])
-    simulation.scheduler.advance_time(0.5)
-    requests = record_messages(simulation, DispersalRequest)
-    simulation.stop_peers(leaders[-LOST_COUNT:-6])
-    for peer in leaders[-6:]:
-        simulation.scheduler.advance_time(0.1)
-        simulation.stop_peers([peer])
-    simulation.scheduler.advance_time(0.5)
-
-    sent = [request for sender, _, request in requests if sender == leaders[0]]
-    assert [len(request.unreachable) for request in sent] == [LOST_COUNT]
-
-
 def test_leader_pings_each_admitted_voter_that_has_survived_an_outage_once():
     members = [build_member(i, accepts_inbound=i < PEER_COUNT) for i in range(PEER_COUNT + 12)]
     simulation = start_network(members, FIXED_RATES)

@@ -10,7 +10,6 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.environment.request import PendingRequest
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
@@ -65,8 +64,6 @@ class DispersalTracker:
         self._early_receipts: defaultdict[int, dict[tuple[int, int], Receipt]] = defaultdict(dict)
         self._request = PendingRequest(detector)
         self._unreachable = NO_PEERS
-        self._peak_count = MIN_SILENT_COUNT - 1  # the most holders that were unreachable at once
-        self._peak_time = -math.inf
         self._reachable_bitmap = (1 << len(cell.holders)) - 1
         self._returned_bitmap = 0  # of the holders that were unreachable, and have sent receipts
         self._absent_bitmap = 0  # of those that were unreachable, and have sent none since
@@ -181,9 +178,6 @@ class DispersalTracker:
 
     def request_missing_fragments(self, admitted: Admissions) -> None:
         self._update_placements()
-        # A mass loss shows within a few round trips, and each step would move other fragments.
-        if not self._clock.check_deadline(self._peak_time + self._timing.tick_interval_seconds / 2):
-            return
         # A delegate on a slow link disperses its share of the pending votes one after the other.
         if queue_delay := self._detector.delays.find_max_delay(holders := self._cell.holders):
             queue_delay *= math.ceil(len(self.list_pending_voters(admitted)) / len(holders))
@@ -330,8 +324,6 @@ class DispersalTracker:
         if self._unreachable - unreachable:  # the holders that return explain the earlier stalls
             for receipts in self._receipts.values():
                 receipts.stall_count = 0
-        if len(unreachable) > self._peak_count:
-            self._peak_count, self._peak_time = len(unreachable), self._clock.now
         self._unreachable = unreachable
         self._placements = self._cell.assign_fragments(unreachable)
         indices = self._fragment_indices.items()
