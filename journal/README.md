@@ -144,6 +144,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The tail of a live round: second failures and slow replacements](decisions/second-failures.md)
 - [A second reader of the last changes of 0.3.0](decisions/second-reader-of-0.3.0.md)
 - [Phones sign their reads](decisions/signed-reads.md)
+- [From a silent mass loss until every cell has closed](decisions/silent-loss.md)
 - [The simulator](decisions/simulation.md)
 - [The simulator refused a correct `vote_unknown`](decisions/simulator-misses-local-admission.md)
 - [Faults and CPU time in the sizing simulation](decisions/sizing-model.md)
@@ -397,6 +398,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-901: a round with a connected quorum waited for half of the servers without limit](bugs/hang-901-recovered-vote-waits-for-most-servers.md)
 - [hang-902: a holder that the polls reached through a relay counted as tunneled](bugs/hang-902-polled-holder-counts-as-tunneled.md)
 - [hang-903: a server in a crash loop keeps a round on thin links undecided](bugs/hang-903-crash-loop-outlasts-the-round.md)
+- [hang-931: a silent mass loss passes for congestion](bugs/hang-931-mass-loss-passes-for-congestion.md)
+- [hang-932: a leader waits up to 6 s longer for a voter whose delegate it was](bugs/hang-932-former-delegate-waits-for-a-lost-voter.md)
 - [history-1, gateway-4: a new proposer closed the round without a running phone](bugs/history-1-new-proposer-omits-running-phone.md)
 - [history-2: a vector that got 409 was counted after a delayed request](bugs/history-2-refused-vector-counts-after-a-delayed-request.md)
 - [history-3: a second recovery named too late a round](bugs/history-3-second-recovery-names-too-late-a-round.md)
@@ -758,6 +761,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-703: a takeover at the straggler timeout lost a timely vote](bugs/vote-703-takeover-at-the-straggler-timeout.md)
 - [vote-763: a corrupt vote has the intact ones of its cell abandoned](bugs/vote-763-corrupt-vote-takes-its-cell-along.md)
 - [vote-904: an inventory misses a fragment that a count has fetched](bugs/vote-904-inventory-misses-a-fetched-fragment.md)
+- [vote-933: a successor could close without a voter after the short timeout](bugs/vote-933-short-timeout-is-adopted-as-a-suspicion.md)
 - [vote-d17: two processes with one key dropped a vote in a cell of three](bugs/vote-d17-duplicated-key-in-a-cell-of-three.md)
 - [votes-31, votes-35: a checkpoint took the quorum from a round in a long straggler wait](bugs/votes-31-checkpoint-takes-the-quorum.md)
 - [votes-32, votes-34: the proposer forgot a silent gateway's phones too early](bugs/votes-32-isolated-gateway-grants-leases.md)

@@ -34,8 +34,8 @@ Simulated: `simulate-fleet --peers 250 --cpu-scale 0 --votes close --vote-pool 8
 | commit | change | last cell closed, s (simulated) | other evidence |
 | --- | --- | --- | --- |
 | `2d7d4a10` | before | 11.9, 11.7, 9.5 | |
-| `ab2b26fa` | A stalled connection shows an outage. The leader pings its holders after the close, and a candidate does if the leader is silent. The view leaves at once, and its receivers adopt it. A pre-vote waits for no missing peer. | 11.2, 11.2, 8.3 | With the cut at the close, the proposal came 1.3, 1.9 and 3.0 s earlier. Real peers found the outage after 0.9 to 1.3 s (250 peers, nine rounds, a busy machine). |
-| `edbaf16c` | Fragments are redirected once the lost holders have not grown for 0.25 s. | 11.2, 11.2, 8.3 | @REDIRECT@ |
+| `ab2b26fa` | A stalled connection shows an outage. The leader pings its holders after the close, and a candidate does if the leader is silent. The view leaves at once, and its receivers adopt it. A pre-vote waits for no missing peer. | 11.2, 11.2, 8.3 | With the cut at the close, the proposal came 1.3, 1.9 and 3.0 s earlier. Real peers found the outage after 0.9 to 1.3 s (250 peers, a busy machine; 1.7 to 2 s if the only cell's leader was lost). |
+| `edbaf16c` | Fragments are redirected once the lost holders have not grown for 0.25 s. | 11.2, 11.2, 8.3 | Reverted; see below. |
 | `e1ef74f6` | A voter leaves a delegate whose connection is still stalled when another one has answered. | 11.3, 11.2, 8.0 | The median second upload began 0.5 and 0.3 s earlier (seeds 1 and 2). For a single lost delegate, the test has under 2 s; it was the ping timeout plus the allowance. |
 | `bf746329` | No allowance for an upload at its registered rate. | 9.2, 8.5, 8.0 | |
 
@@ -52,14 +52,26 @@ These four were timed together on real processes: 250 peers on 8 cores, seeds 12
 | `611dbd79` | A returned server sends its heartbeat at once, and the proposer waits 2 s in place of 6 once nearly all are back. | 17 to 8 s. On 250 real peers, 18 to 9 s (one run each). Until that checkpoint, a second dropout can abort the attempt ([mass-5](../bugs/mass-5-second-dropout-aborts.md)). |
 | `f2e4840b` | In an outage, a leader watches a voter only until it has answered, and tells no admitted voter its view. An announcement no longer lists all pending votes. | The successor in a cell of 950 outbound-only voters: 13,600 to 11,500 frames, and 38% fewer function calls (simulated). Its time on real processes is not measured. |
 | `c7f1b307`, `000ae0de` | [hang-931](../bugs/hang-931-mass-loss-passes-for-congestion.md) | It had cost two traced rounds 2 and 4.5 s. Later runs had their cut after the close, so only the tests show the gain. |
+| a later commit | A voter passes the leader's last redirection on to its second delegate. | In one of four rounds of 250 real peers, a delegate dispersed just before the view arrived. That vote got its next request 6 s later, and the round took 9.0 s against 5.2 to 5.6 s. Only the test shows the fix. |
+
+## Result
+
+1,000 peers on 32 idle cores, one run each, p99 in seconds. `d32943d4` also has the work on the frames, the restores and the labels, so these gains are shared. No round had an abort.
+
+| | target | `85cca663` | `1a01f7e3` | `d32943d4`, seed 12101 |
+| --- | --- | --- | --- | --- |
+| silent `mass_dropout`, rounds 1 to 3 | 12, 12, 7 | 15.9, 23.9, 11.1 (seed 12201) | 17.5, 23.0, 9.3 (seed 12001, traced) | 10.3, 13.1, 7.6 |
+| a quarter of 50 servers, seed 12101 | 6 | 8.7 (a contended host) | 15.7 | 6.0 |
 
 ## Failures and wrong guesses
 
-For the first three, a quarter of 50 servers of 5 Mbit/s is cut off among 500 simulated peers; three seeds, p99. Without a fault, such a round takes 3.5 s.
+For the first two, a quarter of 50 servers of 5 Mbit/s is cut off among 500 simulated peers; three seeds, p99. Without a fault, such a round takes 3.5 s.
 
 - **Candidates that ping the holders once their own connection to the leader stalls** should have found the outage a second earlier. The rounds took 4.7, 6.6 and 5.5 s, against 5.5, 5.9 and 5.1 s. It was removed.
 - **Spreading the second uploads over all equally fast holders**, without the first three leaders, lowered the busiest server's bytes from 2.9 to 2.3 MB in one seed. With the previous change, the rounds took 5.2, 6.1 and 6.5 s. It was removed.
-- **Dispersers that redirect fragments on the view alone** would save the leader 520 of its 13,600 frames there, and need a cluster version. Not built.
+- **Redirecting all lost holders' fragments in one batch** (`edbaf16c`) looked right in a trace with five waves of requests. In four pairs of runs with 250 real peers, it had 388, 390, 329 and 590 requests, against 388, 388, 311 and 365 without it,
+  and no fewer bytes. Only after kills were the frames of fragments a tenth fewer. It was reverted.
+- **Dispersers that redirect fragments on the view alone** would save the successor in the cell of 950 voters 520 of its 13,600 frames, and need a cluster version. Not built.
 - **The faster finding first gained only 0.5 s**, since the allowance of hang-932 hid it. The waits overlap, so each gain shows only once the longest one is gone.
 - **A report was ignored for 20 s after its peer's return**, also in a new outage. One voter that had seen its delegate return from round 1's cut therefore kept it for 2.5 s more.
 - **A stall at first waited for the allowance of the own uplink.** Every disperser has one after a burst, and a successor found 29 of its 39 lost holders 0.5 s late. An answer to a later request now replaces it.
