@@ -1,6 +1,5 @@
-"""After a loss of holders, the slices and counts of large votes are replaced at once."""
+"""After a loss of holders, the slices and counts of large votes are replaced in batches."""
 
-import itertools
 from collections import Counter, defaultdict
 
 import pytest
@@ -49,29 +48,16 @@ def start_fleet(peer_count=40, **settings):
 
 
 def report_absence(simulation, cell, receiver, absent):
-    """Return the `RestoreRequest`s that `receiver` sends directly after that view."""
+    """Return the `RestoreRequest`s that `receiver` sends within a hedge timeout of that view."""
     requests = record_messages(simulation, RestoreRequest)
     view = CellView(HEIGHT, PeerSet.from_indices(absent))
     deliver_message(simulation, cell.get_first_leader(HEIGHT), receiver, view)
-    simulation.scheduler.advance_time(0.01)
+    simulation.scheduler.advance_time(FIXED_RATES.initial_hedge_timeout_seconds + 0.01)
     return [(peer, request) for sender, peer, request in requests if sender == receiver]
 
 
 def get_substitute(cell, slice_index):
     return list(cell.iterate_fragment_holders(slice_index))[1]
-
-
-def test_substitute_requests_all_slices_as_soon_as_it_learns_of_the_loss():
-    simulation, (cell,) = start_fleet()
-    substitute, fragments = get_substitute(cell, 0), record_messages(simulation, StoreFragments)
-    admit_votes(simulation, cell.holders[1:])
-    # The substitute has dispersed the other votes itself.
-    received = [message.fragments for _, peer, message in fragments if peer == substitute]
-    voters = {fragment.voter for items in received for fragment in items}
-    requests = report_absence(simulation, cell, substitute, [cell.holders[0]])
-
-    assert len(voters) > len(cell.holders) // 2
-    assert {request.voter for _, request in requests} == voters
 
 
 def test_substitute_restores_nothing_for_a_holder_that_has_returned():
@@ -149,25 +135,6 @@ def test_count_goes_to_the_substitute_of_a_lost_consumer_before_the_last_cell_cl
     simulation.scheduler.advance_time(FIXED_RATES.demand_lease_seconds)
 
     assert [peer for _, peer, result in results if result.edge == edge] == [substitute]
-
-
-def test_substitute_of_two_slices_gets_both_from_the_disperser():
-    simulation, (cell,) = start_fleet()
-    for lost in itertools.combinations(cell.holders[: cell.slice_count], 2):
-        absent = PeerSet.from_indices(lost)
-        substitutes = {cell.list_slice_holders(cell.holders.index(p), absent)[0] for p in lost}
-        if len(substitutes) == 1 and cell.get_first_leader(HEIGHT) not in lost:
-            break
-    assert len(substitutes) == 1
-    simulation.stop_peers(lost)
-    first, *others = cell.other_voters
-    admit_votes(simulation, [first])
-    simulation.scheduler.advance_time(FIXED_RATES.ping_interval_seconds)
-    requests = record_messages(simulation, RestoreRequest)
-    admit_votes(simulation, others)
-    simulation.scheduler.advance_time(FIXED_RATES.ping_interval_seconds)
-
-    assert not requests
 
 
 @pytest.mark.parametrize(

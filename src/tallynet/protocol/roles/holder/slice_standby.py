@@ -48,7 +48,6 @@ class _Assignment:
     executor: int  # this peer, or the holder for which it stands by
     gap_times: dict[VoteKey, float] = field(default_factory=dict)  # since when missed
     stream: CountStream | None = None
-    is_restoring: bool = False  # whether a loss has left this peer a slice of large votes
 
 
 class SliceStandby:
@@ -80,7 +79,6 @@ class SliceStandby:
         self._assignments: dict[int, _Assignment] | None = None  # by slice index, once needed
         self._absent = NO_PEERS
         self._loss_time = -math.inf  # of the last change of the absent holders
-        self._has_returns = False  # whether that has listed a holder as present again
         self._activity_time = self._closed_time = self._streaming_time = math.inf
         state.counts.set_listener(self._handle_fragments)
 
@@ -94,7 +92,6 @@ class SliceStandby:
         self._reconstruction.absent = absent
         if absent & (holders := self._cell.rule.members) != previous & holders:
             self._assign_slices()
-            self._has_returns = not previous & holders <= absent
             self._loss_time = self._clock.now
 
     def set_log(self, state: CellState, entry_count: int) -> None:
@@ -126,8 +123,6 @@ class SliceStandby:
             is_requested = slice_index in requested
             if not (is_requested or self._is_due(slice_index, assignment)):
                 continue
-            if not self._has_returns:  # otherwise the slice's holder may be the next to return
-                assignment.is_restoring = self._replaces_holder(slice_index, assignment)
             if self.is_streaming or is_requested:
                 assignment.stream = self._runner.start_streaming(self._cell.index, slice_index)
             if assignment.stream is not None:
@@ -213,14 +208,14 @@ class SliceStandby:
             self._is_minority
             or self._cell.list_slice_holders(slice_index, self._absent)[0] != self._index
         ):
-            assignment.is_restoring = False
             self._runner.stop_counting(self._cell.index, slice_index)
 
     def _is_due(self, slice_index: int, assignment: _Assignment) -> bool:
         """Return whether to work on the slice although no consumer has asked for it."""
-        if assignment.gap_times and (assignment.stream or assignment.is_restoring):
+        if assignment.gap_times and assignment.stream:
             return True
-        if self._closed_time == math.inf or not self._replaces_holder(slice_index, assignment):
+        is_substitute = assignment.executor == self._index != self._cell.holders[slice_index]
+        if self._closed_time == math.inf or not is_substitute or self._store.allows_hedges:
             # By then an executor that fell silent before the close is overdue.
             return self._clock.now <= self._closed_time + 2 * self._detector.hedge_timeout_seconds
         # The lost holder has probably sent its count. The proposer demands those that are missing,
@@ -230,11 +225,6 @@ class SliceStandby:
             and not self._has_proposal()
             and self._clock.check_deadline(self._loss_time + self._timing.pull_delay_seconds)
         )
-
-    def _replaces_holder(self, slice_index: int, assignment: _Assignment) -> bool:
-        """Return whether this peer counts a slice of large votes for an absent holder."""
-        is_substitute = assignment.executor == self._index != self._cell.holders[slice_index]
-        return is_substitute and not self._store.allows_hedges
 
     def _find_gaps(self, first_index: int) -> None:
         """The admissions before `first_index` have been examined for the present assignments."""
@@ -266,9 +256,7 @@ class SliceStandby:
         if self._cell.slice_count == 1:
             stored, gaps = self._store.fragments, assignment.gap_times.items()
             assignment.gap_times = {vote: time for vote, time in gaps if not stored.get(vote)}
-        if assignment.is_restoring:  # a redirected copy precedes the admission, if there is one
-            self._pull_slices(slice_index, assignment, 0)
-        elif assignment.executor == self._index:
+        if assignment.executor == self._index:
             delay = self._detector.hedge_timeout_seconds
             if self._detector.is_healing:  # the dispersers are sending these slices
                 delay = max(delay, self._timing.ping_interval_seconds)

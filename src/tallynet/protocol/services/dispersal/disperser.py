@@ -67,15 +67,11 @@ class _Takeover(NamedTuple):
 
 @lru_cache(maxsize=2)
 def _list_substitutes(cell: Cell, absent: PeerSet) -> list[tuple[int, int]]:
-    """Return (fragment index, other holder) for each holder that is absent.
-
-    A peer that counts several lost slices gets all of them, although only one counts as stored.
-    """
+    """Return (fragment index, other holder) for each holder that is absent."""
     if not absent or 2 * len(absent) >= len(cell.holders):  # then the cell admits nothing
         return []
     assigned = cell.assign_fragments(absent).items()
-    moved = [(index, holder) for index, holder in assigned if cell.holders[index] in absent]
-    return list(dict.fromkeys(moved + _list_replicas(cell, absent, 1)))
+    return [(index, holder) for index, holder in assigned if cell.holders[index] in absent]
 
 
 @lru_cache(maxsize=2)

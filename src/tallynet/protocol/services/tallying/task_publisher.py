@@ -52,7 +52,7 @@ class OutputPublisher:
         self._deliver_locally = deliver_locally
         self._request = PendingRequest(detector)
         self._queued_pages: set[tuple[int, Edge, Subscription]] = set()  # with their receivers
-        self._selected: set[tuple[Task, Task, int]] = set()  # (task, consumer, its executor)
+        self._substitutes: set[tuple[Task, Task, int]] = set()  # (task, consumer, substitute)
         self.has_standby_executors = False  # whether two peers run each MERGE task
         self.closing_time = -math.inf  # a consumer that is silent since then is probed
 
@@ -65,7 +65,7 @@ class OutputPublisher:
         self.publish_output(job)
 
     def replace_lost_consumers(self, job: Job) -> None:
-        """Connect to each consumer's first unsuspected executor. Push a substitute the output.
+        """Connect to the substitute of each suspected consumer, and push it a finished output.
 
         Only during an outage are they pinged: a consumer that is killed resets its connection.
         """
@@ -75,13 +75,13 @@ class OutputPublisher:
         select = detector.select_peer if detector.has_outage else detector.find_unsuspected
         for consumer, edge in self._list_remote_consumers(job.task):
             executor = select(islice(self._plan.iterate_executors(consumer), MAX_EXECUTOR_COUNT))
-            if executor is None or (key := (job.task, consumer, executor)) in self._selected:
+            if executor is None or executor == self._plan.get_owner(consumer):
                 continue
-            self._selected.add(key)
-            self._outbox.open_connection(executor)
-            is_substitute = executor != self._plan.get_owner(consumer)
-            if is_substitute and job.output is not None and edge.task == job.task:
-                job.subscribers.setdefault((executor, edge), Subscription())
+            if (key := (job.task, consumer, executor)) not in self._substitutes:
+                self._substitutes.add(key)
+                self._outbox.open_connection(executor)
+                if job.output is not None and edge.task == job.task:
+                    job.subscribers.setdefault((executor, edge), Subscription())
         self.publish_output(job)
 
     def _list_remote_consumers(self, task: Task) -> list[tuple[Task, Edge]]:
