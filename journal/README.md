@@ -133,6 +133,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The registry of a million phones](decisions/registry.md)
 - [The relay tree: rates, chunks and lost relays](decisions/relay-tree.md)
 - [The proposer's fan-in](decisions/report-tree.md)
+- [Restores after a mass loss](decisions/restores.md)
 - [A leader that is resumed from a snapshot](decisions/resumed-leader.md)
 - [The review of live changes and of the scaled gateways](decisions/review-of-changes-and-scale.md)
 - [A second reading of the protocol](decisions/review.md)
@@ -528,6 +529,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [limits-9: the tally timeout aborted a tally that was advancing](bugs/limits-9-tally-timeout-ends-advancing-work.md)
 - [limits-10: the decision waited for a holder that counts slowly](bugs/limits-10-decision-waits-for-a-slow-holder.md)
 - [limits-11: a lost server makes the others count earlier batches again (open)](bugs/limits-11-lost-server-causes-a-recount.md)
+- [limits-930: a substitute restores the slice of a holder that has returned](bugs/limits-930-substitute-restores-the-slice-of-a-returned-holder.md)
 - [mass-1: the fastest 30% took a tally that had "full redundancy"](bugs/mass-1-fastest-servers-hold-everything.md)
 - [mass-2: with several cells, returned servers held no votes](bugs/mass-2-returned-servers-hold-no-votes.md)
 - [mass-3: a returned outbound-only voter was known only to its lost leaders](bugs/mass-3-returned-voter-is-not-awaited.md)
