@@ -29,3 +29,49 @@ Calculated: 0.5 s until a dial succeeds, 1.5 s for the handshakes and 1 V of fra
 ## Design
 
 The leader stays responsible for every suspicion that decides something, but nobody waits for it. At the second return of a server, each side's leader sends a `HealNotice` to its own side, over connections that exist.
+
+| on the notice | what it replaces |
+| --- | --- |
+| Each disperser sends the fragments that the other side has missed, in one frame for each holder. Of admitted votes it sends only the slices. | A round of receipts, five waves of requests, and the restores |
+| Followers end their suspicions of the other side, and the view omits all of it at once. | A ping for each, and the intermediate views |
+| Every backup restarts its delay. The later of the two sides' leaders yields. The leader repeats its `Prepare` to each holder that returns. | The duels, and a ballot that began only after the first entry |
+| Folds and repairs pause for 20 s. | 3,400 blob messages during the heal, and 6,600 in a run of 250 peers |
+| For 20 s, the first reset of a connection repeats its messages, and causes no suspicion. | The wait for the proposer's request |
+| The proposer finishes a checkpoint that the other side has begun. | A wait of 6 s for an abort, which a side without a quorum cannot decide |
+
+A wrong notice costs frames to peers that stay cut off, and their followers suspect them again. The time between notices doubles, so flapping holders cannot keep a needed backup from leading.
+
+## Gains
+
+**Simulated**, without CPU time: 250 peers with close votes, split in halves for 30 s from the submit. Each figure is p99 of the labels, in seconds from the heal, of one run.
+
+| build | seed 2 | 5 | 6 |
+| --- | ---: | ---: | ---: |
+| `eb1d4794`, before | 5.11 | 5.36 | 5.22 |
+| the notice | 5.26 | 4.05 | 4.78 |
+| and the repetition after a reset | 4.86 | 4.26 | 3.63 |
+| and no vote is skipped for a queued fragment | 4.23 | | |
+
+The repetition gains only where a count is lost. In seed 5 it was 0.2 s slower, which was not traced. The checkpoint's rule took a split after half of the acknowledgements from 9.4 to 5.1 s (seed 4).
+The first notice, on an earlier build, took the frames of the 9 s after the heal from 53,000 to 38,000, the restore requests from 3,800 to 300, and the requests for fragments from 376 to none (seed 1).
+The pause of the folds and the rules of the election were not measured apart. The simulator's leaders are never short of CPU time, and so rarely duel.
+
+## Failures and wrong guesses
+
+- **Pinging all suspects at the first return** was the plan. The trace showed that the leader had pinged all of them after 1.5 s. The answers waited for its share of a core.
+- **The leader adopted its own optimistic view**, and reported every voter as reachable. A leader now adopts no return from a view.
+- **The early wave flooded the other leader with receipts.** Its holders took each fragment for the cell's last one, since their view named the other side as absent: 1,200 messages in 2 s, which delayed its own notice by 2.5 s.
+  A holder now drops such a view when an absent peer sends it a fragment.
+- **Four returns of holders within 2 s** was too strict a sign. A leader without CPU time took the pause in its own work for the end of the returns, published the old view again, and then sent a second notice.
+- **The wait for a cell that has closed early** was blamed for the 6 s before the checkpoint. Skipping it changed nothing; the wait was that of an adopted checkpoint.
+- **Three runs of 250 real peers on an overloaded machine show no gain**: 15.8, 20.6 and 22.1 s on successive versions, against one of 19.4 s before. Their peers got as little as 3.5 of 8 cores, and a leader 3% of one.
+  The returns then pause for over 4 s, so the views name absent holders again, and a backup reaches its next 15 s.
+- **Not redirecting on a side without a quorum** was not built. It would save 1 V a vote during the partition, but double the frames after the heal, and delay that side's acknowledgements.
+
+## What stands in the way
+
+- **CPU time.** The missed fragments need a connection from each disperser to each holder of the other side, and a leader competes with those handshakes for a core.
+- **The worst peer's upload** is not lower: 26 to 30 V simulated, and about 50 V on real peers. Four fifths are fragments. A delegate sends five or more votes of 2 to 3 V each, takes over those of cut-off delegates,
+  redirects half of each on a side that can commit, and sends the rest after the heal. A relay adds 7 V of labels. 20 V needs a limit on the votes that one delegate takes over.
+- **A side without a quorum keeps polling.** Its relays sent 13,000 of 42,000 pings during a partition of 250 peers.
+- **Suspicions of peers in other cells** still end by pings, one by one.
