@@ -52,7 +52,7 @@ These four were timed together on real processes: 250 peers on 8 cores, seeds 12
 | `611dbd79` | A returned server sends its heartbeat at once, and the proposer waits 2 s in place of 6 once nearly all are back. | 17 to 8 s. On 250 real peers, 18 to 9 s (one run each). Until that checkpoint, a second dropout can abort the attempt ([mass-5](../bugs/mass-5-second-dropout-aborts.md)). |
 | `f2e4840b` | In an outage, a leader watches a voter only until it has answered, and tells no admitted voter its view. An announcement no longer lists all pending votes. | The successor in a cell of 950 outbound-only voters: 13,600 to 11,500 frames, and 38% fewer function calls (simulated). Its time on real processes is not measured. |
 | `c7f1b307`, `000ae0de` | [hang-931](../bugs/hang-931-mass-loss-passes-for-congestion.md) | It had cost two traced rounds 2 and 4.5 s. Later runs had their cut after the close, so only the tests show the gain. |
-| a later commit | A voter passes the leader's last redirection on to its second delegate. | In one of four rounds of 250 real peers, a delegate dispersed just before the view arrived. That vote got its next request 6 s later, and the round took 9.0 s against 5.2 to 5.6 s. Only the test shows the fix. |
+| `c3c4a273` | A voter passes the leader's last redirection on to its second delegate. | In one of four rounds of 250 real peers, a delegate dispersed just before the view arrived. That vote got its next request 6 s later, and the round took 9.0 s against 5.2 to 5.6 s. Only the test shows the fix. |
 
 ## Result
 
