@@ -138,7 +138,7 @@ class OffloadedVote(AttemptMessage, tag=132):
 
 
 class UploadRequest(AttemptMessage, tag=14):
-    """The sender was asked to disperse a vote that it does not have."""
+    """The sender was asked to disperse a vote that it does not have, or refuses an `Upload`."""
 
     is_own: bool = False  # it is the voter, and has lost its disk since it announced the vote
     voter: PeerIndex | None = None  # whose vote a `DispersalRequest` has named
