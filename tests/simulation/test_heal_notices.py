@@ -17,6 +17,7 @@ from tallynet.protocol.roles.leader.heal_announcer import MIN_RETURN_COUNT
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
+    admit_votes,
     deliver_message,
     record_messages,
     start_network,
@@ -186,3 +187,19 @@ def test_checkpoint_that_the_other_side_has_begun_waits_for_no_timeout():
     deliver_message(simulation, leader, proposer, HealNotice(HEIGHT, NO_PEERS, NO_PEERS))
 
     assert supervisor.build_checkpoint(NO_PEERS) is not None
+
+
+def test_notice_covers_a_vote_of_which_another_fragment_is_queued():
+    simulation, (leader, *_, voter) = start_cell()
+    admit_votes(simulation, [voter])
+    simulation.scheduler.advance_time(5)
+    disperser = get_peer(simulation, voter)._attempt._disperser
+    holders = disperser._cell.holders
+    disperser._sender.queue_fragment(disperser._dispersals[voter], 0, holders[0])
+    returning = PeerSet.from_indices(holders[1:9]) - PeerSet.from_index(voter)
+    messages = record_messages(simulation, StoreFragments)
+    disperser.resend_fragments(returning, admitted=NO_PEERS)
+    deliver_message(simulation, leader, voter, Pong(HEIGHT))
+    simulation.scheduler.advance_time(1)
+
+    assert returning <= PeerSet.from_indices(receiver for _, receiver, _ in messages)

@@ -345,7 +345,7 @@ class Disperser:
         cell, settled_time = self._cell, self._clock.now - self._timing.pull_delay_seconds
         items = [item for item in enumerate(cell.holders) if item[1] in holders]
         for voter, dispersal in self._dispersals.items():
-            if self._is_queued(dispersal):
+            if dispersal in self._batch.dispersals:
                 continue
             slices = {index for index, _ in dispersal.copies if index < cell.slice_count}
             for index, holder in items:
