@@ -51,3 +51,14 @@ The seed passes on `c0a90feb`. In between, b69162ef changed the reports of block
 ## Duplicated code
 
 A search for runs of six or more shared lines that these commits have added to `src/` found 46 pairs. Those that were read are constructors that store their arguments, and none was merged.
+
+## With the speed work
+
+A tester that wrote none of them, a model, read each changed test. It found these weaker or different, and the rest as strict.
+
+| check | change | what followed |
+| --- | --- | --- |
+| `test_large_rebuilds_are_spread_over_the_holders` | The limit of 2 rebuilds for each holder was given up by design: fast holders now rebuild groups of votes. | The limit is now 2 for each Mbit/s of uplink with the shipped constant and votes of 50,000 probes. That is the old limit for the test's slower holders, but a fast one may have 10. Of the test's original tiny votes, one holder takes all 13. |
+| `test_voter_whose_tally_read_has_evicted_its_link_is_waited_for` | Its read came after 60 s, not 3 s, since early leases keep the link in use. | The case of 3 s is back, without the check that the link was evicted. |
+| `test_large_proposal_goes_to_a_spare_and_not_to_the_standby` | It runs in cluster version 7 only. | Accepted: version 8 has another mechanism, with its own tests. |
+| The simulator's check of recoveries | It excuses the votes that a round gives up after 300 s without a majority of the servers. | Accepted as the documented bound ([vote-904](../bugs/vote-904-inventory-misses-a-fetched-fragment.md)). |

@@ -56,9 +56,11 @@ def treat_votes_as_large(monkeypatch):
     monkeypatch.setattr(reconstruction, "MAX_BATCHED_SLICE_BYTES", 0)
 
 
-def start_voting(members=PEER_COUNT, seed=0):
+def start_voting(members=PEER_COUNT, seed=0, **settings):
     """Return the simulation, its only cell, and the voters other than the last holder."""
-    simulation = start_network(members, FIXED_RATES, seed, straggler_timeout_seconds=400)
+    simulation = start_network(
+        members, FIXED_RATES, seed, straggler_timeout_seconds=400, **settings
+    )
     (cell,) = simulation.chain.epoch.layout.cells
     return simulation, cell, [voter for voter in cell.voters if voter != cell.holders[-1]]
 
@@ -239,11 +241,15 @@ def test_second_upload_skips_a_delegate_that_is_silent_too():
     assert [destination for _, destination, _ in uploads] == [first, third]
 
 
-def test_large_rebuilds_are_spread_over_the_holders_by_their_rates(monkeypatch):
-    """One vote takes a holder's uplink longer than `GROUP_UPLOAD_SECONDS`."""
-    monkeypatch.setattr("tallynet.protocol.placement.rebuilders.GROUP_UPLOAD_SECONDS", 0)
+@pytest.mark.parametrize(("has_groups", "max_count_per_mbps"), [(True, 2), (False, 1)])
+def test_large_rebuilds_are_spread_over_the_holders_by_their_rates(
+    monkeypatch, has_groups, max_count_per_mbps
+):
+    settings = {"probe_count": 50_000, "class_count": 32_000} if has_groups else {}
+    if not has_groups:  # one vote takes a holder's uplink longer than `GROUP_UPLOAD_SECONDS`
+        monkeypatch.setattr("tallynet.protocol.placement.rebuilders.GROUP_UPLOAD_SECONDS", 0)
     members = [build_member(index, 5_000 if index % 4 == 0 else 1_000) for index in range(48)]
-    simulation, cell, voters = start_voting(members)
+    simulation, cell, voters = start_voting(members, **settings)
     stored = record_messages(simulation, StoreFragments)
     admit_votes(simulation, voters)
     fetches = record_messages(simulation, FragmentsRequest)
@@ -255,7 +261,8 @@ def test_large_rebuilds_are_spread_over_the_holders_by_their_rates(monkeypatch):
     assert sorted(voter for _, voter in rebuilds) == sorted(set(lost) - kept)
     assert len(rebuilds) > len(lost) // 2
     counts = Counter(sender for sender, _ in rebuilds)
-    assert all(1_000 * count <= members[peer].uplink_kbps for peer, count in counts.items())
+    for peer, count in counts.items():
+        assert count <= max_count_per_mbps * members[peer].uplink_kbps / 1_000
 
 
 def start_network_with_chunks(chunk_seconds=0.0, **settings):
