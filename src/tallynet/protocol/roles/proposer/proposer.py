@@ -18,6 +18,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.messages.election import Priority
 from tallynet.protocol.messages.history import Decided, FreshnessRequest
 from tallynet.protocol.messages.membership import ChangeRequest
@@ -328,6 +329,8 @@ class Proposer:
     def _broadcast_accept(self, leader: Leader, poll_number: int = 0) -> None:
         self._ballot = self._poll = None  # a ballot has one proposal
         self._accept_number = poll_number
+        if self.supervisor.returned_count >= max(MIN_SILENT_COUNT, self._mass_count):
+            self._relay.reset_fallbacks()
         self._broadcast_request(leader.build_accept(0), poll_number)
 
     def _broadcast_request(self, request: Request, poll_number: int) -> None:

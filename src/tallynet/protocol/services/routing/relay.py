@@ -77,6 +77,7 @@ class Relay:
         self._broadcasts: dict[int, Broadcast] = {}  # the newest, by node
         self._early_requests: dict[int, ChunkRequest] = {}  # by sender; they await the Accept
         self._fallback_count = 0  # of the broadcasts that this peer starts
+        self._was_reset = False  # see `reset_fallbacks`
 
     @property
     def tail_count(self) -> int:
@@ -104,6 +105,14 @@ class Relay:
         self._start_node(
             ROOT_NODE, chunks, poll_number, self._fallback_count, unreachable, handle_reply
         )
+
+    def reset_fallbacks(self) -> None:
+        """A healed partition explains the missed quorums, and fallbacks would repeat the chunks.
+
+        Only the first call has an effect, since peers with partial links return repeatedly.
+        """
+        if not self._was_reset:
+            self._fallback_count, self._was_reset = 0, True
 
     def list_downstream_peers(self) -> list[int]:
         """Return the peers that this one must tell when the decision is chosen.
