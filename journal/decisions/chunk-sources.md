@@ -45,8 +45,10 @@ Simulated, without CPU time: votes of 200 probes and a padded proposal. The peer
 | A relay whose connection stalls is probed again | 250 peers, 30% silent from 0.44 s after the proposal's start | 6.01 | 3.48 |
 | | from 0.84 s after it | 5.96 | 4.29 |
 | In an outage, an outbound-only peer connects to its parent's substitute | 400 peers, 60% behind NAT, 25% silent, 58 KB; four seeds | 2.32 | 1.61 |
+| The first proposal after a heal has no fallbacks | 250 peers, halves cut off for 20 s from the last acknowledgement; eight seeds | 2.51 | 1.65 |
 
-The plan also lowers the busiest sender from 10 V to 4 V. On 250 real peers and a loaded machine, the round of 5.3 s took 1.7 s with it (one run each, the same seed).
+The fallbacks gave each subtree with a peer that had not reconnected yet to further servers. Without them, the busiest sender of those eight runs has 9 V in place of 24 V.
+The plan lowers the busiest sender from 10 V to 4 V. On 250 real peers and a loaded machine, the round of 5.3 s took 1.7 s with it (one run each, the same seed).
 
 Two changes were counted, not timed:
 
@@ -61,6 +63,7 @@ Two changes were counted, not timed:
 - **The stalled transfers were blamed** for the 6 s of such a silent loss. A rule that a peer stays with a source that answers pings saved about a quarter of the requests for chunks, and no time. The chunks had arrived, and the *replies* went to lost relays.
 - **A plan for every large proposal** gains 0.19 s in the simulator (1.42 to 1.23 s), for 380 more connections. Real peers on a loaded machine did not confirm it: one pair of runs favoured it, and the other did not. It is not enabled.
 - **The first version gave a planned source a hedge timeout for its first chunk.** On slow links each peer then had up to four sources, which an existing test showed. It now pings the source, and waits if that answers.
+- **Withholding the cells' stale suspicions after a heal** gained 0.06 s in the mean of eight seeds, and would cost the plan if a loss followed a return. It was not kept.
 - **The takeover was expected on the critical path.** After a silent loss, the successor has its quorum of promises at 1.4 to 1.9 s, and the tally at 2.5 to 3.3 s (simulated, six seeds). It cost seconds only by its uplink.
 
 ## Not built
@@ -73,6 +76,6 @@ Two changes were counted, not timed:
 
 - **A loss during the 1.3 s of the transfer** still takes 2.8 to 4.3 s, and 6.8 s if it is silent and includes the proposer (simulated). No closed cell then waits for a holder, so the outage is found only after a ping interval.
   The next proposal also starts from its first chunk.
-- **A partition during the transfer** makes its fallback servers send the chunks again: 26 to 37 V at the worst peer, and 3 to 7 s from the heal to the labels (simulated). After a missed quorum there is no plan, since links may be partial.
+- **A partition during the transfer** makes its fallback servers send the chunks again: 26 to 37 V at the worst peer, and 3 to 7 s from the heal to the labels (simulated, before the last change above). After a missed quorum there is no plan, since links may be partial.
 - **CPU time.** The phase took 33 s of it for 700 real peers, half for receiving the chunks packet by packet. That was before the runtime read whole records.
 - Each relay and each redirected peer computes the plan in a loop over all nodes, which takes 2.3 ms with 1,000 peers and 150 ms with 40,000. So fleets of over 5,000 acceptors have no plan. One for each subtree would bound that.
