@@ -72,7 +72,7 @@ TYPES_BY_ROLES = [
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts Admission"
         " LateVoteNotice OffloadedVote PartialVoteRequest PartialVoteReply UploadComplete"
-        " CellRequest CellClosed CellReply"
+        " SlowDelegateNotice CellRequest CellClosed CellReply"
         " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal CountIncrement"
         " HealNotice"
         " FragmentsRequest FragmentBatchRequest RestoreRequest TaskResult",

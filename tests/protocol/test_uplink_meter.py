@@ -135,3 +135,17 @@ def test_thin_link_with_other_traffic_corrects_a_high_hint_after_three_samples()
     peer = MeteredPeer(5_000, 128, lambda _: [random.uniform(0, 0.5)] * 2)
     assert peer.run_until(60) == pytest.approx(128, rel=0.01)
     assert peer.sample_count == 3
+
+
+def test_unequal_slow_samples_stop_the_work_of_a_fast_peer_and_later_correct_its_hint():
+    gaps = iter([0.07, 0.56, 0.54, 0.31, 0.15])  # beyond that of the link, on a real holder
+    peer = MeteredPeer(5_000, 128, lambda _: (0, next(gaps)))
+    assert not peer.run_until(3.5) and peer.parts.detector.delays.is_uplink_overstated
+    assert peer.run_until(60) == pytest.approx(128, rel=0.15)
+
+
+def test_fast_sample_lets_a_peer_resume_its_work():
+    gaps = iter([0.3, 0.5, 0.7])
+    peer = MeteredPeer(5_000, 5_000, lambda _: (0, next(gaps, 0)))
+    assert not peer.run_until(2) and peer.parts.detector.delays.is_uplink_overstated
+    assert not peer.run_until(4) and not peer.parts.detector.delays.is_uplink_overstated

@@ -297,6 +297,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     dispersal.StoreFragments: Sender.is_disperser,
     dispersal.DispersalRequest: Sender.is_cell_leader_or_named_voter,
     dispersal.UploadRequest: Sender.is_cell_holder_or_own_voter,
+    dispersal.SlowDelegateNotice: Sender.is_cell_holder,
     dispersal.OffloadedVote: Sender.is_cell_holder,
     dispersal.Receipts: Sender.is_cell_holder,
     cell_log.CellReply: Sender.is_cell_holder,

@@ -46,6 +46,8 @@ class TransferDelays:
         self._last_overload_end_time = -math.inf  # of those that other peers have announced
         self._own_overload_end_time = self._own_sample_time = -math.inf
         self.measured_kbps = 0  # of this peer's uplink; 0 if it is unknown
+        # Whether that is a low bandwidth, while the layout still relies on a far higher rate.
+        self.is_uplink_overstated = False
         count = MIN_OVERLOAD_PINGS_PER_SECOND
         self._ping_times = deque([-math.inf] * count, maxlen=count)
 
@@ -62,8 +64,8 @@ class TransferDelays:
         end_time = max(self._own_overload_end_time, self._last_overload_end_time)
         return 2 * self._compute_delay(end_time)
 
-    def record_uplink(self, kbps: int) -> None:
-        self.measured_kbps = kbps
+    def record_uplink(self, kbps: int, is_overstated: bool) -> None:
+        self.measured_kbps, self.is_uplink_overstated = kbps, is_overstated
 
     def record_ping(self) -> None:
         self._ping_times.append(self._clock.now)

@@ -144,6 +144,10 @@ class UploadRequest(AttemptMessage, tag=14):
     voter: PeerIndex | None = None  # whose vote a `DispersalRequest` has named
 
 
+class SlowDelegateNotice(AttemptMessage, tag=218):
+    """The sender has the receiver's upload, but a far thinner uplink than its registered one."""
+
+
 class StoreFragments(AttemptMessage, tag=15):
     fragments: list[Fragment]
 

@@ -4,8 +4,9 @@ A *sample* sends an empty ping and a padded one back to back. Their round-trip t
 the time that the padding takes to send. A queue or a busy process can delay either reply, so one
 sample can be wrong in both directions. Delays only add, however. A *measurement* therefore repeats
 samples to one target until three have the minimum of both times, and takes the difference of the
-minima. On a thin link, the peer's other traffic delays nearly every sample, but both requests
-alike. So three equal differences suffice there.
+minima. On a thin link, the peer's other traffic delays nearly every sample. So after three slow
+ones, the peer declines the work of a fast one, which would prevent further samples. It then ends
+the measurement if three differences are equal, or after two more samples.
 
 A rate that contradicts the registry is reported with the next vote, and the next decision registers
 it. See journal/decisions/link-rates.md.
@@ -29,6 +30,7 @@ PADDING_BYTES = 8_000  # fits TCP's initial congestion window, so slow start doe
 CANDIDATE_COUNT = 4
 # The delay before each sample. The pauses let a measurement outlast a period of load.
 SAMPLE_DELAYS_SECONDS = (0, 0, 0, 1, 2, 2, 0, 2, 0, 2)
+SLOW_SAMPLE_COUNT = 5  # they take at least 6 s, and so also outlast one
 # A measurement has converged once this many samples are this close to both minima.
 UNDELAYED_SAMPLE_COUNT = 3
 MAX_DELAY_SECONDS = 0.006
@@ -88,10 +90,17 @@ class _Measurement:
         return undelayed_count >= UNDELAYED_SAMPLE_COUNT
 
     @property
+    def slow_sample_count(self) -> int:
+        """It is 0 unless the minima too are far below a low bandwidth."""
+        is_far_below = self.minima.kbps * TOLERANCE_FACTOR <= LOW_BANDWIDTH_KBPS
+        return is_far_below * sum(sample.kbps < LOW_BANDWIDTH_KBPS for sample in self.samples)
+
+    @property
     def has_repeated_low_rate(self) -> bool:
         kbps = self.minima.kbps
         count = sum(_is_within_factor(s.kbps, kbps, CONFIRMATION_FACTOR) for s in self.samples)
-        return kbps < LOW_BANDWIDTH_KBPS and count >= UNDELAYED_SAMPLE_COUNT
+        is_repeated = kbps < LOW_BANDWIDTH_KBPS and count >= UNDELAYED_SAMPLE_COUNT
+        return is_repeated or self.slow_sample_count >= SLOW_SAMPLE_COUNT
 
 
 class UplinkMeter:
@@ -112,6 +121,7 @@ class UplinkMeter:
         self._measurement: _Measurement | None = None
         self._measurement_count = 0
         self._estimated_kbps = 0.0  # 0: unknown
+        self._provisional_kbps = 0.0  # of an unfinished measurement; it is not reported
         self._measured_kbps = 0
         self._registered_kbps = min(environment.identity.certificate.uplink_kbps, MAX_KBPS)
         self._retry_time = math.inf
@@ -157,8 +167,10 @@ class UplinkMeter:
         self._update_report()
 
     def _update_report(self) -> None:
+        kbps = math.ceil(self._provisional_kbps or self._estimated_kbps)
+        is_overstated = 0 < kbps < min(LOW_BANDWIDTH_KBPS, self._registered_kbps / TOLERANCE_FACTOR)
+        self._detector.delays.record_uplink(kbps, is_overstated)
         kbps = math.ceil(self._estimated_kbps)
-        self._detector.delays.record_uplink(kbps)
         is_registered = _is_within_factor(kbps, self._registered_kbps, TOLERANCE_FACTOR)
         self._measured_kbps = 0 if is_registered else kbps
 
@@ -210,12 +222,16 @@ class UplinkMeter:
         is_overstated = kbps * TOLERANCE_FACTOR < registered_kbps
         is_overstated &= measurement.has_repeated_low_rate
         if has_converged or is_overstated or sample_count == len(SAMPLE_DELAYS_SECONDS):
-            self._estimated_kbps = estimated_kbps
+            self._estimated_kbps, self._provisional_kbps = estimated_kbps, 0.0
             self._end_measurement(is_conclusive=has_converged and is_plausible)
         else:
             if not registered_kbps:  # a low estimate gives a better layout than no rate
                 self._estimated_kbps = max(self._estimated_kbps, estimated_kbps)
-                self._update_report()
+            elif measurement.slow_sample_count >= UNDELAYED_SAMPLE_COUNT:
+                self._provisional_kbps = kbps
+            elif lower_bound > self._provisional_kbps:
+                self._provisional_kbps = 0.0
+            self._update_report()
             self._schedule_step(SAMPLE_DELAYS_SECONDS[sample_count])
 
     def _end_measurement(self, is_conclusive: bool) -> None:

@@ -15,6 +15,7 @@ from tallynet.protocol.environment.outage import MIN_SILENT_COUNT
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
     DispersalSplit,
+    SlowDelegateNotice,
     Upload,
     UploadComplete,
     UploadRequest,
@@ -119,7 +120,7 @@ class Uploader:
         )
         if not self._upload_count:
             self._upload_time = self._clock.now
-            if is_hedged:
+            if is_hedged and not self._detector.delays.is_uplink_overstated:
                 self._pair = self._late_delegates.list_delegates()
         if self._has_delegate_returned():
             self._delegate = None
@@ -149,7 +150,7 @@ class Uploader:
         upload = self._send_upload(delegate, Upload(self._height, vote_id, slices), vector)
         # A ping to the delegate waits behind the upload. The link may be slower than its hint, so
         # the ping delay doubles with each upload.
-        seconds = estimate_upload_seconds(self._member, upload.byte_count)
+        seconds = self._estimate_seconds(upload)
         ping_delay_seconds = min(
             seconds * 2 ** min(self._upload_count, 10), self._timing.job_timeout_seconds
         )
@@ -222,17 +223,23 @@ class Uploader:
         if self._redirection is not None and is_recent and delegate != self._index:
             self._parts.forward_request(delegate, self._redirection)
 
+    def handle_slow_delegate(self, sender: int, _: SlowDelegateNotice) -> None:
+        """All delegates may be slow. The last one disperses the vote on the leader's request."""
+        if sender == self._delegate and self._upload_count <= MAX_HEDGED_UPLOAD_COUNT:
+            self._failed_delegates.add(sender)
+            self.handle_upload_request(sender, UploadRequest(self._height))
+
     def _send_upload(self, delegate: int, full_upload: Upload, vector: Vector | None) -> Upload:
         """Return the form that `delegate` gets. A late vote also goes to its partner."""
         self._parts.cancel_upload()
         upload, pair = self._encode_upload(delegate, full_upload, vector), self._pair
-        seconds = estimate_upload_seconds(self._member, upload.byte_count)
+        seconds = self._estimate_seconds(upload)
         is_shared = not self._upload_count and len(pair) == 2 and delegate == pair[0]
         if is_shared and seconds < self._detector.hedge_timeout_seconds:
             copy = self._encode_upload(pair[1], full_upload, vector)
             # The copy would overtake the bytes that TCP sends only after a round trip.
             copy_time = self._clock.now + seconds * (upload.byte_count > INITIAL_WINDOW_BYTES)
-            seconds = estimate_upload_seconds(self._member, copy.byte_count)
+            seconds = self._estimate_seconds(copy)
             lead = round(1000 * min(seconds, self._timing.job_timeout_seconds))
             self._outbox.send_message(
                 delegate, replace(upload, split=DispersalSplit(pair[1], True, lead))
@@ -246,6 +253,12 @@ class Uploader:
         for peer in pair:
             self._outbox.send_trailer(peer)
         return upload
+
+    def _estimate_seconds(self, upload: Upload) -> float:
+        member, delays = self._member, self._detector.delays
+        if delays.is_uplink_overstated:
+            member = replace(member, uplink_kbps=delays.measured_kbps)
+        return estimate_upload_seconds(member, upload.byte_count)
 
     def _should_stream(self, delegate: int, upload: Upload, vector: Vector | None) -> bool:
         """Without `vector`, the slices are from the disk, so the delegate checks them first."""
@@ -361,6 +374,8 @@ class Uploader:
                 nearest = itertools.islice(delegates, SUBSTITUTE_CHOICE_COUNT)
                 yield from sorted(nearest, key=lambda peer: -get_rate(peer).bit_length())
             yield from delegates
+        elif self._detector.delays.is_uplink_overstated:
+            yield from itertools.islice((peer for peer in delegates if peer != self._index), 2)
         elif self._index in self._disperser.get_delegates(self._slice_bytes):
             yield from itertools.islice(delegates, 0 if self._is_returned else 2)
         elif is_small and self._is_voting_ending():

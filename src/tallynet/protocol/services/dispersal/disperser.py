@@ -29,6 +29,7 @@ from tallynet.protocol.messages.dispersal import (
     DispersalSplit,
     Fragment,
     OffloadedVote,
+    SlowDelegateNotice,
     Upload,
     UploadBase,
     UploadRequest,
@@ -51,6 +52,7 @@ from tallynet.protocol.services.dispersal.burst import Burst
 from tallynet.protocol.services.dispersal.fragment_sender import Dispersal, FragmentSender
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.dispersal.vote_batch import VoteBatch
+from tallynet.protocol.versions import VERSION_8
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
 
@@ -175,7 +177,11 @@ class Disperser:
             voter, vote_id, fragments, is_late=split is not None
         )
         self._batch.record_votes([voter])
-        if split is not None:
+        if self._should_decline(voter):  # it sends the fragments only if the leader asks for them
+            dispersal.unsent_indices = set(range(len(fragments)))
+            if split is None:  # otherwise the partner takes over
+                self._outbox.send_message(voter, SlowDelegateNotice(self._epoch.height))
+        elif split is not None:
             self._start_split(dispersal, split)
         elif vector is not None and (helper := self._select_helper(dispersal)) is not None:
             self._offload_vote(dispersal, vector, helper)
@@ -242,6 +248,7 @@ class Disperser:
             raise RemoteProtocolError(f"peer {voter} is no voter of cell {cell.index}")
         if (
             not self.is_idle
+            or self._detector.delays.is_uplink_overstated
             or (vector := decode_vote(self._codec, [message.payload], vote_id)) is None
         ):
             return
@@ -368,6 +375,12 @@ class Disperser:
 
     def _is_queued(self, dispersal: Dispersal) -> bool:
         return bool(dispersal.queued_count) or dispersal in self._batch.dispersals
+
+    def _should_decline(self, voter: int) -> bool:
+        if not self._detector.delays.is_uplink_overstated or voter == self._index:
+            return False
+        epoch = self._epoch
+        return voter in epoch.registry.acceptors and epoch.settings.cluster_version >= VERSION_8
 
     def _start_split(self, dispersal: Dispersal, split: DispersalSplit) -> None:
         """Send the partner's own fragment first: it shows that this peer sends its share."""

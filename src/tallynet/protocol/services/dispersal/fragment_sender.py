@@ -135,6 +135,8 @@ class FragmentSender:
         kbps: float = self._member.uplink_kbps
         # Left to TCP, the fragments would delay a thin uplink's receipts and pongs by minutes.
         is_thin = has_low_bandwidth(self._member)
+        if self._detector.delays.is_uplink_overstated:
+            kbps, is_thin = self._detector.delays.measured_kbps, True
         # A stated rate may be too high, which only large fragments turn into a long queue.
         next_items = next(iter((self._queue or self._replica_queue).values()))
         next_fragments = [d.fragments[i] for d, i in next_items]

@@ -408,6 +408,9 @@ class Relay:
             if self._should_redirect(broadcast):
                 broadcast.redirected_nodes = set(pending_nodes)
         self._apply_plan(broadcast)
+        is_slow = self._detector.delays.is_uplink_overstated and not fallback_count
+        if is_slow and node != ROOT_NODE and self._is_large(broadcast):
+            broadcast.redirected_nodes = pending_nodes - {node}
         if not broadcast.chunks.is_complete and self._layout.tree.get_child_nodes(node):
             self._replies.send_reply(broadcast)  # the parent's probe would wait behind the chunks
         self._forward_request(broadcast)
@@ -445,6 +448,8 @@ class Relay:
         return broadcast.chunks.count_full_chunks(size) > CHEAP_CHUNK_COUNT
 
     def _can_serve(self, own: Broadcast, request: ChunkRequest) -> bool:
+        if self._detector.delays.is_uplink_overstated:
+            return False
         sources = self._fetcher.plan_sources(own)
         if sources.get(request.node) == self._index:
             return True

@@ -1,0 +1,62 @@
+"""A server that has measured 128 kbit/s, where the roster says 5,000, does no work for others."""
+
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.relay import RelayChunk
+from tallynet.protocol.placement.delegation import get_delegates
+from tallynet.simulation.link import LinkClass
+from tallynet.simulation.scenario import Scenario, build_genesis, build_member
+from tallynet.simulation.simulation import Simulation
+from tests.simulation.support import record_messages, start_peers, submit_votes
+
+SERVER_COUNT, PEER_COUNT = 14, 40
+FAST_LINK, THIN_LINK = LinkClass(1, 5_000, 20_000, 10), LinkClass(1, 128, 20_000, 50)
+
+
+def start_network_with(thin_peers):
+    """Votes and labels have 28 KB."""
+    members = [build_member(i, 5_000, accepts_inbound=i < SERVER_COUNT) for i in range(PEER_COUNT)]
+    links = tuple(THIN_LINK if i in thin_peers else FAST_LINK for i in range(PEER_COUNT))
+    genesis = build_genesis(Settings(probe_count=15_000), members)
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, links=links))
+    start_peers(simulation, range(PEER_COUNT))
+    simulation.scheduler.advance_time(10)
+    return simulation
+
+
+def find_relay_with_voters():
+    epoch = start_network_with(thin_peers=()).chain.epoch
+    layout = epoch.layout
+    delegates = get_delegates(layout, layout.cells[0], epoch.height).values()
+    return next(peer for peer in layout.ranked[: layout.tree.inner_count] if peer in delegates)
+
+
+def test_votes_and_labels_bypass_an_overstated_delegate_and_relay():
+    server = find_relay_with_voters()
+    simulation = start_network_with([server])
+    chunks = record_messages(simulation, RelayChunk)
+    submit_votes(simulation, range(PEER_COUNT))
+
+    final_round = simulation.wait_for_round(1, 12)
+
+    assert len(final_round.counted) == PEER_COUNT
+    assert sum(len(chunk.data) for sender, _, chunk in chunks if sender == server) < 30_000
+    assert simulation.chain.epoch.registry.members[server].uplink_kbps <= 128
+
+
+def test_overstated_server_gives_its_own_vote_to_a_delegate():
+    server = find_relay_with_voters()
+    simulation = start_network_with([server])
+    messages = record_messages(simulation, StoreFragments)
+    submit_votes(simulation, [server])
+    simulation.scheduler.advance_time(5)
+
+    senders = {sender for sender, _, _ in messages}
+    assert senders and server not in senders
+
+
+def test_round_counts_every_vote_if_all_delegates_are_overstated():
+    simulation = start_network_with(range(SERVER_COUNT))
+    submit_votes(simulation, range(PEER_COUNT))
+
+    assert len(simulation.wait_for_round(1, 300).counted) == PEER_COUNT
