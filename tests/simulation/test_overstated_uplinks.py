@@ -7,7 +7,7 @@ from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
-from tests.simulation.support import record_messages, start_peers, submit_votes
+from tests.simulation.support import admit_votes, record_messages, start_peers, submit_votes
 
 SERVER_COUNT, PEER_COUNT = 14, 40
 FAST_LINK, THIN_LINK = LinkClass(1, 5_000, 20_000, 10), LinkClass(1, 128, 20_000, 50)
@@ -60,3 +60,20 @@ def test_round_counts_every_vote_if_all_delegates_are_overstated():
     submit_votes(simulation, range(PEER_COUNT))
 
     assert len(simulation.wait_for_round(1, 300).counted) == PEER_COUNT
+
+
+def test_rate_that_is_measured_after_the_admission_is_registered_with_that_round():
+    simulation = start_network_with(thin_peers=())
+    simulation.scheduler.advance_time(10)  # until the first measurements have ended
+    voter = PEER_COUNT - 1
+    admit_votes(simulation, [voter])
+    simulation.network.transports[voter].link.uplink_seconds_per_byte = 8 / 128_000
+    process = simulation.nodes[voter].process
+    process.peer._meter._schedule_step(0)
+    process.request_flush()
+    simulation.scheduler.advance_time(8)
+    submit_votes(simulation, range(voter))
+
+    simulation.wait_for_round(1, 12)
+
+    assert simulation.chain.epoch.registry.members[voter].uplink_kbps <= 128

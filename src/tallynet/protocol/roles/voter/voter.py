@@ -78,6 +78,7 @@ class Voter:
         self._listed_vote = listed_vote
         self.is_listed = self._index in epoch.ledger.voters
         self._get_measured_uplink = get_measured_uplink
+        self._reported_kbps = 0
         self._pending_request = PendingRequest(detector)
         self._is_answered = self.is_listed
         self._is_admission_synced = self.admitted_id is not None  # by an earlier process
@@ -251,6 +252,10 @@ class Voter:
                 self._saved = None  # it may have caused the abort; the client can submit it again
                 return
             self._save_vote(Vote(vector, digest))
+        # A measurement that ends after the admission can still correct the next layout.
+        if (kbps := self._get_measured_uplink()) != self._reported_kbps:
+            self._reported_kbps, self._answer = kbps, None
+            self._pending_request = PendingRequest(self._detector)
         if self._is_request_suspended():
             return
         self._clock.schedule_tick()
@@ -299,7 +304,7 @@ class Voter:
             request = AdmitRequest(
                 self._epoch.height,
                 get_vote_id(digest),
-                self._get_measured_uplink(),
+                self._reported_kbps,
                 vote_bytes=sum(map(len, self._saved.slices)) if self._saved else 0,
                 is_slot_unknown=not self._may_upload(digest),
             )
