@@ -18,6 +18,7 @@ from tests.simulation.support import (
     admit_votes,
     count_sent_messages,
     cut_links,
+    deliver_message,
     get_status,
     record_messages,
     request_checkpoint,
@@ -199,6 +200,17 @@ def test_leader_waits_for_a_voter_that_addresses_only_its_backup(start_with_late
     simulation.network.remove_cut(cut)
 
     assert VOTER in simulation.wait_for_round(1, 60).counted
+
+
+def test_renewal_of_a_backup_does_not_prolong_the_lease_of_a_voter_that_reaches_its_leader():
+    simulation, leader = start_idle_network(idle_seconds=0)
+    admit_votes(simulation, SERVERS)
+    simulation.scheduler.advance_time(3)
+    _, backup, _ = simulation.chain.epoch.layout.cells[0].list_connected_leaders(2)
+    deliver_message(simulation, backup, leader, LeaseRenewal(2, VOTER, interval_seconds=9))
+    simulation.cut_off_peers([VOTER])
+
+    wait_for_close(simulation, 10.6)
 
 
 def test_round_that_is_far_from_its_quorum_or_old_requests_no_lease():

@@ -55,6 +55,7 @@ class VoterLeases:
         self._start_time = math.inf  # when a leader of the cell first requested leases
         self._due_times: dict[int, float] = {}  # by voter: of its next renewal
         self._early_due_times: dict[int, float] = {}  # the same for the early leases
+        self._backup_times: dict[int, float] = {}  # by voter: of a backup's last renewal for it
         self._renewing_voters: set[int] = set()
         self._request = PendingRequest(self._detector)
         self._informed_sessions: dict[int, int] = {}  # by leader that has been sent `_start_time`
@@ -91,7 +92,8 @@ class VoterLeases:
             early_time = -math.inf
         for due_time in (self._due_times.get(voter, -math.inf), early_time):
             if not detector.was_heard_since(voter, due_time + interval):
-                return due_time - interval + self._timing.outage_timeout_seconds
+                seconds = self._timing.outage_timeout_seconds + self._get_backup_delay(voter)
+                return due_time - interval + seconds
         return None
 
     def request_leases(self, voters: PeerSet) -> None:
@@ -124,9 +126,14 @@ class VoterLeases:
         self._clock.schedule_check(self._clock.now)
 
     def handle_renewal(self, sender: int, renewal: LeaseRenewal) -> None:
-        self._extend_lease(renewal.voter, renewal.interval_seconds)
+        seconds: float = renewal.interval_seconds
         if sender == renewal.voter:
             self._renewing_voters.add(sender)
+        else:  # `_get_backup_delay` adds the rest
+            self._backup_times[renewal.voter] = self._clock.now
+            seconds -= self._timing.max_retry_delay_seconds
+            seconds = max(seconds, self._timing.compute_renewal_interval(0))
+        self._extend_lease(renewal.voter, seconds)
 
     def handle_early_renewal(self, voter: int, renewal: EarlyLeaseRenewal) -> None:
         if renewal.interval_seconds:
@@ -150,6 +157,12 @@ class VoterLeases:
             seconds += self._timing.max_retry_delay_seconds  # until the voter repeats `request`
             renewal = LeaseRenewal(self._history.height, voter, math.ceil(seconds))
             self._outbox.send_message(leader, renewal)
+
+    def _get_backup_delay(self, voter: int) -> float:
+        """A voter that reaches only a backup is heard of as rarely as it repeats its request."""
+        start_time = self._backup_times.get(voter, -math.inf) - self._timing.ping_interval_seconds
+        is_direct = self._detector.was_heard_since(voter, start_time)
+        return 0.0 if is_direct else self._timing.max_retry_delay_seconds
 
     def _extend_lease(self, voter: int, interval_seconds: float) -> None:
         due_time = self._clock.now + interval_seconds
