@@ -160,6 +160,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Storage](decisions/storage.md)
 - [The encoding of stored tallies](decisions/stored-encoding.md)
 - [Regression cases store their fault schedule](decisions/stored-fault-schedules.md)
+- [Voters that vanish, and links that are thinner than their hint](decisions/stragglers.md)
 - [Streaming the counts, and counting while the close commits](decisions/streamed-counts.md)
 - [All votes at once, on shared cores](decisions/stretched-bursts.md)
 - [When the chain and the disks disagree about a sum](decisions/sums-after-restores.md)
@@ -763,6 +764,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-703: a takeover at the straggler timeout lost a timely vote](bugs/vote-703-takeover-at-the-straggler-timeout.md)
 - [vote-763: a corrupt vote has the intact ones of its cell abandoned](bugs/vote-763-corrupt-vote-takes-its-cell-along.md)
 - [vote-904: an inventory misses a fragment that a count has fetched](bugs/vote-904-inventory-misses-a-fetched-fragment.md)
+- [vote-910: an overstated server lost its votes, and kept its roles](bugs/vote-910-overstated-server-keeps-its-roles.md)
+- [vote-911: the backoff of an announcement outlasted a new leader's wait](bugs/vote-911-announcement-backoff-outlasts-a-takeover.md)
 - [vote-933: a successor could close without a voter after the short timeout](bugs/vote-933-short-timeout-is-adopted-as-a-suspicion.md)
 - [vote-d17: two processes with one key dropped a vote in a cell of three](bugs/vote-d17-duplicated-key-in-a-cell-of-three.md)
 - [votes-31, votes-35: a checkpoint took the quorum from a round in a long straggler wait](bugs/votes-31-checkpoint-takes-the-quorum.md)

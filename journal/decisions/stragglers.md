@@ -39,6 +39,11 @@ An early lease must end explicitly, or an idle voter would look like a vanished 
 **Cost.** An outbound-only voter sends up to 39 more messages in an attempt. In `live_fleet` that is 1.2 KB a peer and round (simulated, 200 peers), and none of them follows its vote's admission.
 An idle peer thus exceeds its usual 20 to 28 B/s by about 60 B/s (calculated) for 53 s after a decision. In that time, an outage of over 9 s can cost a voter its vote, where it took 16 s before.
 
+## A backup's renewals
+
+With both changes, 43 of 45 further simulated rounds with paused roles took under 11.3 s. One waited for returning voters, and one took 18.5 s: after a pause of the leader, a voter had addressed two candidates.
+The backup renewed its lease for 8 s more, which is meant for a voter that misses the leader. The leader now adds those 8 s only if it has not heard the voter itself. That round takes 10.4 s.
+
 ## An overstated server
 
 The workload's slow voters were all behind NAT. With `has_slow_servers`, one or two of them are servers, and the roster's 5,000 kbit/s make those delegates, relays or the proposer.
@@ -60,7 +65,7 @@ In the first two runs the server's rate was registered for no round. In the last
 - **Three samples with equal differences** ended the measurement in the simulator and on outbound-only peers. On a real holder they were 0.57, 1.06 and 1.04 s, so the rule never applied where it mattered.
 - **Reporting a rate after any three slow samples** failed the test of a right hint under load, whose samples look the same. So three only make the peer decline work, which costs nothing if it is wrong, and five are reported.
 - **A slow delegate that went on dispersing**, while the voter hedged, tripled the work where every server was overstated: 306 s for 40 simulated peers. It now waits for the leader's request: 136 s. The earlier build missed a voter there.
-- **The allowances for slow transfers, and a backup's renewals**, were the suspected causes of the long rounds. No traced round showed either.
+- **The allowances for slow transfers** were a suspected cause of the long rounds. No simulated round showed one on a lease.
 
 ## The two slow rounds of `live_fleet`
 
