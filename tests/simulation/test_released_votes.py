@@ -14,6 +14,7 @@ from tallynet.protocol.messages.inventory import SealedMessage
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
+from tallynet.protocol.placement.task_graph import Task
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.budgets import count_interruptions
@@ -107,6 +108,30 @@ def test_inventory_shows_a_fragment_that_a_count_has_fetched_after_the_first_pol
     simulation.wait_until(
         lambda: phones[0] in simulation.chain.epoch.ledger.voters, TIMEOUT_SECONDS, "the recovery"
     )
+
+
+def test_slice_that_arrives_after_an_abort_has_ended_its_count_crashes_no_peer():
+    simulation, servers, phones = start_fleet(12, 12, holders_per_cell=3)
+    cell, height = simulation.chain.epoch.layout.get_cell(phones[0]), simulation.chain.epoch.height
+    admit_votes(simulation, phones[:1])
+    rows = simulation.nodes[cell.holders[0]].storage.read_rows(Table.FRAGMENT, height).values()
+    (fragment,) = (item for row in rows for item in decode_value(row, list[Fragment]))
+    request_checkpoint(simulation)
+    (batch,) = simulation.chain.epoch.ledger.batches
+    server = next(peer for peer in servers if peer not in cell.holders)
+    states = simulation.nodes[server].process.peer._height_states
+    simulation.network.lost_types.add(FragmentsReply)
+    task = Task(0, cell.index, 0)
+    states._get_runner(height, batch.checksum).demand_task(task, PeerSet(), True)
+    simulation.scheduler.advance_time(3)
+    (counter,) = states._get_runner(height, batch.checksum)._count_tasks.counters.values()
+    assert counter.missing_votes
+
+    states._close_batch_runners(height)  # as an abort that releases the batch does
+    states.get_store(height).add_fragments([fragment])
+    simulation.scheduler.advance_time(1)
+
+    assert counter.tally.voter_count == 1
 
 
 def release_votes_behind_a_relay():

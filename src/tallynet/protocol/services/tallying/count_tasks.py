@@ -63,6 +63,12 @@ class CountTasks:
             for cell_index, admissions in self._accepted_sets.items()
         )
 
+    def close(self) -> None:
+        """The counters belong to the height, and can finish after their jobs have ended."""
+        for counter in self.counters.values():
+            counter.remove_listener()
+        self.counters.clear()
+
     def add_job(self, job: Job) -> None:
         self.counters[job] = self._get_counter(job)
         self._count_closed_set(job)

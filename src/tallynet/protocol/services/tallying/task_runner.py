@@ -113,7 +113,7 @@ class TaskRunner:
     def close(self) -> None:
         """Also free the tallies, which reference cycles would keep until a full collection."""
         self._work.cancel_steps()
-        self._count_tasks.counters.clear()
+        self._count_tasks.close()
         self._table.clear_jobs()
 
     def handle_new_height(self) -> None:
