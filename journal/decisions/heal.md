@@ -43,6 +43,16 @@ A wrong notice costs frames to peers that stay cut off, and their followers susp
 
 ## Gains
 
+**On real processes no gain is shown, and the targets are missed.** These are single runs of 1,000 peers on 32 idle cores, which passed their checks. They were not traced, so the cause of the 19.6 s is unknown.
+
+| round 2 | seed 12101, `d32943d4` | the same, `85c839ae` | seed 12102, `eb1d4794` | the same, `85c839ae` |
+| --- | ---: | ---: | ---: | ---: |
+| p99 from the heal, s | 14.6 | 19.6 | 15.4 | 13.7 |
+| worst upload, V | 50 | 54 | 48 | 46 |
+| CPU time of a peer, ms | 766 | 762 | 759 | 804 |
+
+Only the runs of seed 12102 were in turn. `85c839ae` lacks the last row of the next table. The CPU time has not fallen, and the early wave of handshakes may take the cores that the leaders need.
+
 **Simulated**, without CPU time: 250 peers with close votes, split in halves for 30 s from the submit. Each figure is p99 of the labels, in seconds from the heal, of one run.
 
 | build | seed 2 | 5 | 6 |
