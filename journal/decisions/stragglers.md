@@ -35,6 +35,10 @@ An early lease must end explicitly, or an idle voter would look like a vanished 
 | --- | --- | --- |
 | Early leases: `vanishing_voters`, round 1 | 15.0, 15.1, 14.8 s | 13.1, 13.6, 12.8 s |
 | The same, round 2 | 13.1, 13.0, 12.9 s | 11.6, 11.2, 10.5 s |
+| Silent since the decision: `slow_last_voter`, round 2 | 13.4, 14.4, 13.5 s | 13.9, 14.4, 13.4 s |
+
+**The second rule gains only the pause between two rounds beyond 4 s**, and the harness leaves about that much at 250 peers. With 10 s of pause, 300 simulated peers took 7.7 and 7.5 s, against 13.8 and 13.4 s without the rule.
+With every submit 7 s later, 100 real peers on a busy machine took 6.3 against 12.5 s (one run each).
 
 **Cost.** An outbound-only voter sends up to 39 more messages in an attempt. In `live_fleet` that is 1.2 KB a peer and round (simulated, 200 peers), and none of them follows its vote's admission.
 An idle peer thus exceeds its usual 20 to 28 B/s by about 60 B/s (calculated) for 53 s after a decision. In that time, an outage of over 9 s can cost a voter its vote, where it took 16 s before.
@@ -69,7 +73,8 @@ In the first two runs the server's rate was registered for no round. In the last
 
 ## The two slow rounds of `live_fleet`
 
-**Their cause was not found.** In the simulator, with 1,000 peers, CPU time and the same seeds, round 4 took 1.4 and 1.5 s; its roles differ from those of the real runs. These leads remain:
+**Their cause was not found.** With the early leases, one run of 1,000 real peers on another seed took 1.8, 1.5 and 1.5 s (`d32943d4`).
+In the simulator, with 1,000 peers, CPU time and the same seeds, round 4 took 1.4 and 1.5 s; its roles differ from those of the real runs. These leads remain:
 
 | lead | evidence |
 | --- | --- |
