@@ -45,6 +45,8 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | --- | --- |
 | `last_erased_round` does not rise on every peer after a mass pause. | Seen once on a loaded machine, for 180 s. 21 further runs and 120 simulated ones did not repeat it. The simulator does not cover `erased_height` of the real storage. |
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
+| Simulator seeds 78078 on `85c839ae`, and 205606 on a developer's tree | With partial links, a checkpoint recovers votes, and the `Final` then waits for over 500 s. In the second, three servers exchange about 250 task requests and refusals a second. 78078 also fails without the new order of executors or the new rule for renewals of hang-903, and passes on `86f74b6f`. |
+| Simulator seed 7300092 | It exceeded its budget of aborts under partial links on a developer's tree, and passed before and after. |
 | Simulator seed 12 at cluster version 7 | It missed the limit of the phase with partial links on `a103d76e`, and passes on `c0a90feb`, perhaps only by timing. The tunnel needs version 8. |
 | A keyboard reports readiness for a task whose minimum of votes exceeds the network's. | The `task publish` of 0.3.0 can order that. Java keyboards, and those that spell, then fail. |
 | A Python checkpoint's task file is deleted, or a checkpoint, a phone's state or a Java keyboard's file is damaged. | Each visit fails until somebody restores or deletes the file. |

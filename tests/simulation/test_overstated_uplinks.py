@@ -1,7 +1,7 @@
 """A server that has measured 128 kbit/s, where the roster says 5,000, does no work for others."""
 
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.dispersal import StoreFragments, Upload
 from tallynet.protocol.messages.relay import RelayChunk
 from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.simulation.link import LinkClass
@@ -13,11 +13,11 @@ SERVER_COUNT, PEER_COUNT = 14, 40
 FAST_LINK, THIN_LINK = LinkClass(1, 5_000, 20_000, 10), LinkClass(1, 128, 20_000, 50)
 
 
-def start_network_with(thin_peers):
-    """Votes and labels have 28 KB."""
+def start_network_with(thin_peers, probe_count=15_000):
+    """By default, votes and labels have 28 KB."""
     members = [build_member(i, 5_000, accepts_inbound=i < SERVER_COUNT) for i in range(PEER_COUNT)]
     links = tuple(THIN_LINK if i in thin_peers else FAST_LINK for i in range(PEER_COUNT))
-    genesis = build_genesis(Settings(probe_count=15_000), members)
+    genesis = build_genesis(Settings(probe_count=probe_count), members)
     simulation = Simulation(Scenario(seed=0, genesis=genesis, links=links))
     start_peers(simulation, range(PEER_COUNT))
     simulation.scheduler.advance_time(10)
@@ -53,6 +53,19 @@ def test_overstated_server_gives_its_own_vote_to_a_delegate():
 
     senders = {sender for sender, _, _ in messages}
     assert senders and server not in senders
+
+
+def test_overstated_server_uploads_no_large_vote_that_a_delegate_may_decline():
+    """speedtest-1."""
+    simulation = start_network_with(range(SERVER_COUNT), probe_count=50_000)
+    simulation.scheduler.advance_time(20)
+    uploads = record_messages(simulation, Upload)
+    fragments = record_messages(simulation, StoreFragments)
+    submit_votes(simulation, [0])
+    simulation.scheduler.advance_time(5)
+
+    assert [receiver for _, receiver, _ in uploads if receiver != 0] == []
+    assert {sender for sender, _, _ in fragments} == {0}
 
 
 def test_round_counts_every_vote_if_all_delegates_are_overstated():

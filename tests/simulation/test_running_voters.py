@@ -100,16 +100,20 @@ def test_fourth_leader_waits_for_an_idle_voter_after_three_power_losses_and_a_re
     assert_late_vote_counts(simulation, voter, LATE_SECONDS)
 
 
-def test_voter_whose_tally_read_has_evicted_its_link_is_waited_for(start_with_late_voter):
+@pytest.mark.parametrize("pause_seconds", [3, EARLY_LEASE_SECONDS])
+def test_voter_whose_tally_read_has_evicted_its_link_is_waited_for(
+    start_with_late_voter, pause_seconds
+):
     simulation, voter = start_with_late_voter(server_count=90)
     transport = simulation.network.transports[voter]
     run_round(simulation, range(voter + 1))
-    simulation.scheduler.advance_time(EARLY_LEASE_SECONDS)
+    simulation.scheduler.advance_time(pause_seconds)
     read_tally(simulation, voter, 1)
     for peer in range(voter):  # a read of a large tally opens as many connections
         transport.connect_peer(peer)
     simulation.scheduler.advance_time(3)
-    assert get_status(simulation, voter).cell_leader not in transport._sockets
+    if pause_seconds == EARLY_LEASE_SECONDS:  # before that, a renewal opens the link again
+        assert get_status(simulation, voter).cell_leader not in transport._sockets
     admit_votes(simulation, range(voter))
 
     assert_late_vote_counts(simulation, voter, LATE_SECONDS)

@@ -374,7 +374,9 @@ class Uploader:
                 nearest = itertools.islice(delegates, SUBSTITUTE_CHOICE_COUNT)
                 yield from sorted(nearest, key=lambda peer: -get_rate(peer).bit_length())
             yield from delegates
-        elif self._detector.delays.is_uplink_overstated:
+        elif self._detector.delays.is_uplink_overstated and is_replicated(
+            self._slice_bytes, self._cell.slice_count
+        ):  # each declined upload of a larger vote would occupy the uplink for seconds
             yield from itertools.islice((peer for peer in delegates if peer != self._index), 2)
         elif self._index in self._disperser.get_delegates(self._slice_bytes):
             yield from itertools.islice(delegates, 0 if self._is_returned else 2)
