@@ -401,6 +401,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-901: a round with a connected quorum waited for half of the servers without limit](bugs/hang-901-recovered-vote-waits-for-most-servers.md)
 - [hang-902: a holder that the polls reached through a relay counted as tunneled](bugs/hang-902-polled-holder-counts-as-tunneled.md)
 - [hang-903: a server in a crash loop keeps a round on thin links undecided](bugs/hang-903-crash-loop-outlasts-the-round.md)
+- [hang-906: a chosen checkpoint that no peer learns (open)](bugs/hang-906-chosen-checkpoint-that-nobody-learns.md)
 - [hang-931: a silent mass loss passes for congestion](bugs/hang-931-mass-loss-passes-for-congestion.md)
 - [hang-932: a leader waits up to 6 s longer for a voter whose delegate it was](bugs/hang-932-former-delegate-waits-for-a-lost-voter.md)
 - [history-1, gateway-4: a new proposer closed the round without a running phone](bugs/history-1-new-proposer-omits-running-phone.md)
@@ -531,6 +532,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [limits-9: the tally timeout aborted a tally that was advancing](bugs/limits-9-tally-timeout-ends-advancing-work.md)
 - [limits-10: the decision waited for a holder that counts slowly](bugs/limits-10-decision-waits-for-a-slow-holder.md)
 - [limits-11: a lost server makes the others count earlier batches again (open)](bugs/limits-11-lost-server-causes-a-recount.md)
+- [limits-907: a quiet round exceeds its budget of messages (open)](bugs/limits-907-quiet-round-exceeds-its-budget.md)
 - [limits-930: a substitute restores the slice of a holder that has returned](bugs/limits-930-substitute-restores-the-slice-of-a-returned-holder.md)
 - [mass-1: the fastest 30% took a tally that had "full redundancy"](bugs/mass-1-fastest-servers-hold-everything.md)
 - [mass-2: with several cells, returned servers held no votes](bugs/mass-2-returned-servers-hold-no-votes.md)
@@ -721,6 +723,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [security-902: anybody who reached a gateway read every round's labels](bugs/security-902-anybody-reads-the-labels.md)
 - [sim-50: two checks of the simulator refused correct runs](bugs/sim-50-two-false-violations.md)
 - [sim-400: a late request for a fold counted as a message without authorization](bugs/sim-400-late-fold-request-counted-as-refused.md)
+- [speedtest-1: servers with overstated uplinks lost votes to declined uploads](bugs/speedtest-1-declined-uploads-of-large-votes.md)
 - [storage-1: a round whose partial sum was lost stayed missing for ever](bugs/storage-1-lost-round-stays-missing.md)
 - [tasks-31: the upgrade stops keyboards whose task spells nothing](bugs/tasks-31-upgrade-stops-keyboards-without-spelling.md)
 - [tasks-32: `task publish` ignores a pending lower minimum](bugs/tasks-32-publish-ignores-a-pending-lower-minimum.md)
