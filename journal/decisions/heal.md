@@ -1,5 +1,7 @@
 # A heal is one event
 
+**The design below was built, showed no gain in time on real processes, and was removed.** `e627cc70` is the last commit with it.
+
 ## Problem
 
 `partition_heal` took 14 to 20 s from the heal of round 2, in which the fleet is split in halves for 30 s. The target is 8 s.
@@ -52,6 +54,16 @@ A wrong notice costs frames to peers that stay cut off, and their followers susp
 | CPU time of a peer, ms | 766 | 762 | 759 | 804 |
 
 Only the runs of seed 12102 were in turn. `85c839ae` lacks the last row of the next table. The CPU time has not fallen, and the early wave of handshakes may take the cores that the leaders need.
+
+To see whether the shared cores hide a gain, `e627cc70` ran beside itself without these changes, with 250 peers on 16 cores each: twice the cores for each peer. A few other test processes ran meanwhile.
+
+| round 2, seeds 12301 to 12303 | with the notice | without |
+| --- | --- | --- |
+| p99 from the heal, s | 8.7, 10.1, 11.7 | 9.6, 10.3, 7.6 |
+| worst upload, V | 41, 37, 39 | 42, 46, 36 |
+| CPU time of a peer, ms | 846, 888, 853 | 954, 1,011, 975 |
+
+It saves an eighth of the CPU time there, but its mean time is worse at both sizes. That does not pay for a message type and 300 lines of protocol.
 
 **Simulated**, without CPU time: 250 peers with close votes, split in halves for 30 s from the submit. Each figure is p99 of the labels, in seconds from the heal, of one run.
 

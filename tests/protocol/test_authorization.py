@@ -74,7 +74,6 @@ TYPES_BY_ROLES = [
         " LateVoteNotice OffloadedVote PartialVoteRequest PartialVoteReply UploadComplete"
         " SlowDelegateNotice CellRequest CellClosed CellReply"
         " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal CountIncrement"
-        " HealNotice"
         " FragmentsRequest FragmentBatchRequest RestoreRequest TaskResult",
     ),
 ]

@@ -2,8 +2,6 @@
 
 from collections import Counter
 
-import pytest
-
 from tallynet.protocol.messages.dispersal import DispersalRequest, StoreFragments
 from tallynet.protocol.messages.history import HistoryPage
 from tallynet.protocol.roles.maintenance.catch_up import EXPORT_QUOTA
@@ -40,9 +38,8 @@ def test_returned_follower_learns_the_incumbent_without_a_request():
     assert incumbents.get_ballot(simulation.chain.epoch.height, 0).peer == second
 
 
-@pytest.mark.parametrize("cluster_version", [7, 8])
-def test_fragments_of_returned_holders_are_sent_before_any_redirection_is_due(cluster_version):
-    simulation = start_network(24, FIXED_RATES, cluster_version=cluster_version)
+def test_fragments_of_returned_holders_are_requested_before_any_redirection_is_due():
+    simulation = start_network(24, FIXED_RATES)
     leaders = list_leaders(simulation)
     cut = simulation.cut_off_peers(absent := leaders[11:])
     submit_votes(simulation, leaders[:5])
@@ -55,8 +52,7 @@ def test_fragments_of_returned_holders_are_sent_before_any_redirection_is_due(cl
     )
     simulation.scheduler.advance_time(FIXED_RATES.ping_interval_seconds - 0.1)
 
-    assert bool(requests) == (cluster_version == 7)  # a `HealNotice` replaces them
-    assert not any(request.unreachable for _, _, request in requests)
+    assert requests and not any(request.unreachable for _, _, request in requests)
     assert {get_status(simulation, voter).vote for voter in leaders[:5]} == {"admitted"}
 
 

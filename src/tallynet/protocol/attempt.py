@@ -26,7 +26,6 @@ from tallynet.protocol.messages.dispersal import (
     CellView,
     DispersalRequest,
     EarlyLeaseRenewal,
-    HealNotice,
     LateVoteNotice,
     LeaseRenewal,
     LeaseRequest,
@@ -90,7 +89,6 @@ from tallynet.protocol.replication.election import Election
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
-from tallynet.protocol.roles.leader.heal_announcer import HealAnnouncer
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.maintenance.confirmation_exchange import ConfirmationExchange
 from tallynet.protocol.roles.maintenance.proposer_query import ProposerQuery
@@ -236,7 +234,6 @@ class Attempt:
             self._is_proposal_timely,
             lambda: self._proposer.supervisor.quorum_time,
             PhoneAdmissionReporter(environment, detector, height, history.keyring),
-            HealAnnouncer(environment, detector, epoch, cell, services.get_history_source),
             self._disperser.burst,
             is_restarted=freshness.get_acceptor_status(BOOTSTRAP_HEIGHT + 1)
             is not AcceptorStatus.FRESH,
@@ -356,7 +353,6 @@ class Attempt:
             StoreFragments: cell_routing.handle_fragments,
             ReceiptRequest: self.holder.handle_receipt_request,
             CellView: cell_routing.handle_view,
-            HealNotice: cell_routing.handle_heal_notice,
             Receipts: self.cell_leader.handle_receipts,
             DispersalRequest: cell_routing.handle_dispersal_request,
             CellRequest: self.holder.handle_request,
@@ -414,11 +410,6 @@ class Attempt:
         has_last_votes = bool(self.store.fragments) and self.holder.is_voting_ending
         is_closed = self.store.get_closed_set(self.cell.index) is not None
         return has_last_votes or is_closed or self.relay.has_proposal()
-
-    @property
-    def heal_time(self) -> float:
-        """When the leader of this peer's cell last announced a heal at this height."""
-        return self._cell_routing.heal_time
 
     def describe_disk(self) -> str:
         return self._services.freshness.describe_disk(self.epoch)

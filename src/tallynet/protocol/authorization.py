@@ -305,7 +305,6 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     dispersal.SlotFree: Sender.is_cell_leader,
     dispersal.ReceiptRequest: Sender.is_cell_leader,
     dispersal.CellView: Sender.is_cell_leader,
-    dispersal.HealNotice: Sender.is_cell_leader,
     cell_log.CellRequest: Sender.is_cell_leader,
     cell_log.CellClosed: Sender.is_cell_leader,
     # The vote of a phone, and the certificates for phones.

@@ -34,7 +34,6 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.environment.environment import Environment, Identity
-from tallynet.protocol.environment.half_open_connections import HalfOpenConnections
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.outbox import PeerOutbox
 from tallynet.protocol.environment.timing import DEFAULT_TIMING, Timing
@@ -136,7 +135,6 @@ class Peer:
             environment, get_height, is_server, estimate_queue_seconds, is_stalled
         )
         self._detector = detector
-        self._half_open = HalfOpenConnections(environment, detector)
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height, origin)
         discard_mixed_rows(disk, history)
@@ -342,7 +340,7 @@ class Peer:
     def handle_connection_failure(self, peer: int, now: float, is_refused: bool = False) -> None:
         """`is_refused`: the host of `peer` has answered a dial, and no process listens there."""
         self._clock.advance_time(now)
-        self._half_open.handle_failure(peer, is_refused)
+        self._detector.handle_connection_failure(peer, is_refused)
 
     def handle_activity(self, peer: int, now: float) -> None:
         """A long frame from `peer` is arriving, which delays its other messages."""
@@ -366,8 +364,7 @@ class Peer:
 
     def handle_reconnection(self, peer: int, now: float) -> None:
         """`peer` is reachable, but messages to it may have been lost."""
-        self._clock.advance_time(now)
-        self._detector.handle_connection_failure(peer)
+        self.handle_connection_failure(peer, now)
         self.handle_activity(peer, now)
 
     def handle_duplicate_index(self, peer: int, now: float) -> None:
@@ -496,7 +493,6 @@ class Peer:
         if (batch := self._disk.take_batch()) is not None:
             self._write_time = self._clock.now
         effects = self._outbox.take_effects(batch, self._clock.deadline)
-        self._half_open.record_messages(effects.messages)
         messages = self._tunnel.route_replies(effects.messages)
         effects.messages = [(peer, self.tag_message(item)) for peer, item in messages]
         return effects

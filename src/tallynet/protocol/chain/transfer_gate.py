@@ -34,9 +34,6 @@ class RoundActivity(Protocol):
     @property
     def is_closing(self) -> bool: ...
 
-    @property
-    def heal_time(self) -> float: ...
-
 
 class TransferGate:
     """Work yields to each phase for `Timing.checkpoint_delay_seconds` in a row at most.
@@ -83,8 +80,7 @@ class TransferGate:
         """Return whether background work may go on. If not, schedule a check."""
         self._record_phase(phase := self._find_phase())
         if phase < first_blocking_phase or self._clock.now >= min(
-            max(self._start_times[phase], self._get_heal_time())
-            + self._timing.checkpoint_delay_seconds,
+            self._start_times[phase] + self._timing.checkpoint_delay_seconds,
             self._find_backlog_time() + self._timing.job_timeout_seconds,
         ):
             return True
@@ -95,8 +91,7 @@ class TransferGate:
     def _find_phase(self) -> RoundPhase:
         """The votes of the next round end the wait for the labels, or it would cover them all."""
         now, attempt = self._clock.now, self._get_attempt()
-        is_healing = now < self._get_heal_time() + self._timing.demand_lease_seconds
-        if is_healing or (attempt is not None and attempt.is_closing):
+        if attempt is not None and attempt.is_closing:
             return RoundPhase.CLOSING
         if attempt is not None and attempt.is_voting:
             self._voting_time = min(self._voting_time, now)
@@ -107,10 +102,6 @@ class TransferGate:
         return (
             RoundPhase.VOTING if attempt is not None and attempt.is_link_busy else RoundPhase.IDLE
         )
-
-    def _get_heal_time(self) -> float:
-        """A round that has waited for the end of a partition closes directly after it."""
-        return -math.inf if (attempt := self._get_attempt()) is None else attempt.heal_time
 
     def _record_phase(self, phase: RoundPhase) -> None:
         """Work that waits calls on every tick, so a longer gap may have been idle."""

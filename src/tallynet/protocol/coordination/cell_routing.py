@@ -1,14 +1,11 @@
 """Passes each message of a cell that concerns several of this peer's roles to all of them."""
 
-import math
-
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.messages.dispersal import (
     AdmitRequest,
     CellView,
     DispersalRequest,
-    HealNotice,
     RoundStatus,
     StoreFragments,
     Upload,
@@ -53,8 +50,6 @@ class CellRouting:
         self._supervisor = supervisor
         self.round_status: RoundStatus | None = None
         self.absent = NO_PEERS  # according to the cell's leader
-        self.heal_time = -math.inf  # of the last `HealNotice`
-        self._resent = NO_PEERS  # those that any of them has named
 
     def handle_upload(self, sender: int, upload: Upload) -> None:
         if self._quota.reserve_vote(sender, upload.vote_id):
@@ -90,17 +85,6 @@ class CellRouting:
         if view.absent is not None:
             self._set_absent_peers(sender, view.absent & self._cell.voters)
 
-    def handle_heal_notice(self, sender: int, notice: HealNotice) -> None:
-        """A leader keeps its suspicions: it closes the cell by them, and reports them."""
-        returning, self.heal_time = notice.returning & self._cell.voters, self._clock.now
-        # What an earlier notice has sent is still on its way, unless the dial has failed.
-        holders = returning - (self._resent - self._detector.suspected)
-        self._resent |= returning
-        self._detector.adopt_heal(NO_PEERS if self._cell_leader.is_leading else returning)
-        if not self._holder.has_closed_set:
-            self._disperser.resend_fragments(holders, notice.admitted)
-        self._clock.schedule_check(self._clock.now)
-
     def _handle_progress(self, leader: int, progress: Progress) -> None:
         """Store or correct the quorum's time: `leader` and the proposer may both have missed it."""
         if (time := progress.quorum_time) is None or not self._epoch.is_server(self._index):
@@ -112,8 +96,7 @@ class CellRouting:
             self._outbox.send_message(leader, request)
 
     def _set_absent_peers(self, leader: int, absent: PeerSet) -> None:
-        if not self._cell_leader.is_leading:  # a view omits the peers that are only expected back
-            self._detector.adopt_returns(self.absent - absent)
+        self._detector.adopt_returns(self.absent - absent)
         self.absent = absent
         for peer in self._cell.list_connected_leaders(self._epoch.height, absent):
             if peer in self._detector.suspected - absent:  # it has returned

@@ -10,7 +10,6 @@ class Mark(enum.Enum):
     OUTAGE_FOUND = enum.auto()
     SUSPICION_ADOPTED = enum.auto()
     SUSPICION_CLEARED = enum.auto()
-    HEAL_ANNOUNCED = enum.auto()
     PATH_CHECKED = enum.auto()
     DISK_FOUND_EMPTY = enum.auto()
     CHAIN_CONFLICT = enum.auto()

@@ -100,7 +100,6 @@ class PeerMonitor:
         self.isolation_end_time = -math.inf  # the same, after a gap that causes a suspicion
         self._lagging = LaggingPeers(environment, get_height())
         self._has_labels = True  # whether this peer has those of the last final round
-        self.heal_notice_time = -math.inf
         self._reported = NO_PEERS  # suspected by others
         self._report_start_time = self._report_time = -math.inf  # of the first and the last report
 
@@ -133,11 +132,6 @@ class PeerMonitor:
     def _has_outage_reports(self) -> bool:
         """Whether all reports have arrived during the present outage."""
         return self._outage.is_active and self._report_start_time >= self._outage.start_time
-
-    @property
-    def is_healing(self) -> bool:
-        """Whether the cell's leader has just announced the end of a partition."""
-        return self._clock.now < self.heal_notice_time + self._timing.max_retry_delay_seconds
 
     @property
     def missing(self) -> PeerSet:
@@ -294,16 +288,6 @@ class PeerMonitor:
                 self._outage.record_return()
             self._end_suspicions(peers)
             self._reported -= peers
-
-    def adopt_heal(self, peers: PeerSet) -> None:
-        """The cell's leader has announced the end of a partition. Stop suspecting `peers`."""
-        self.heal_notice_time = self._clock.now
-        self.adopt_returns(peers)
-        for _ in range(MIN_SILENT_COUNT):
-            self._outage.record_return()
-
-    def withdraw_suspicion(self, peer: int) -> None:
-        self._end_suspicions(PeerSet.from_index(peer))
 
     def handle_new_height(self, reachable: PeerSet, absent: PeerSet) -> None:
         """The decision lists the acceptors as `reachable` or `absent`."""

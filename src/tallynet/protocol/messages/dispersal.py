@@ -183,13 +183,6 @@ class CellView(AttemptMessage, tag=48):
     status: RoundStatus | None = None  # from the proposer's last `CloseRequest`
 
 
-class HealNotice(AttemptMessage, tag=209):
-    """The first of the voters `returning` are back after a partition; see heal_announcer.py."""
-
-    returning: PeerSet
-    admitted: PeerSet  # the voters whose votes need no further fragment for their admission
-
-
 class DispersalRequest(AttemptMessage, tag=17):
     voter: PeerIndex
     vote_id: VoteId

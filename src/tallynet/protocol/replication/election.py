@@ -344,8 +344,6 @@ class Election:
         is_recovering &= self._blocked_time == math.inf and not self.is_backup
         if priority is Priority.NONE and self._is_leading and (self._has_grant or is_recovering):
             priority = Priority.POLLING
-        if priority is Priority.POLLING and self._yields_after_heal(request):
-            priority = Priority.NONE
         if priority is Priority.POLLING and request.priority is Priority.REQUIRED:
             self._refusal_time = min(self._refusal_time, self._clock.now)
             if self._clock.now > self._refusal_time + self._timing.job_timeout_seconds:
@@ -364,20 +362,8 @@ class Election:
         """Of two simultaneous candidates, the earlier one continues."""
         if own.priority != other.priority:
             return own.priority > other.priority
-        return not self._is_predecessor(other.candidate)
-
-    def _yields_after_heal(self, request: PreVoteRequest) -> bool:
-        """Of the leaders of a partition's two sides, the earlier candidate continues."""
-        if request.priority < Priority.REQUIRED or not self._is_predecessor(request.candidate):
-            return False
-        start_time = self._clock.now - self._timing.ping_interval_seconds
-        has_returned = self._detector.has_returned_since(request.candidate, start_time)
-        had_no_quorum = self._blocked_time < math.inf or self._return_time > start_time
-        return self._detector.is_healing or (has_returned and had_no_quorum)
-
-    def _is_predecessor(self, peer: int) -> bool:
-        peers = (other for other in self.iterate_candidates() if other in (self._index, peer))
-        return next(peers, self._index) != self._index
+        peers = (p for p in self.iterate_candidates() if p in (own.candidate, other.candidate))
+        return next(peers, own.candidate) == own.candidate
 
     def _follow_incumbent(self, ballot: Ballot) -> None:
         if ballot <= self._incumbent:

@@ -17,7 +17,6 @@ class RoleRequests:
         self._detector = detector
         self.is_first_reachable = False
         self._check_time = -math.inf  # when that was last determined
-        self._heal_time = detector.heal_notice_time
         self._last_time, self._duration = -math.inf, 0.0  # of the current series of requests
 
     def add_request(self, candidates: Iterable[int]) -> None:
@@ -44,9 +43,6 @@ class RoleRequests:
         if self.is_first_reachable:  # a brief suspicion must not restart the delay
             duration = min(self._duration, self._timing.takeover_delay_seconds)
             self._duration = max(0.0, duration - (now - self._check_time))
-        if self._heal_time < self._detector.heal_notice_time:  # the partition caused the requests
-            self._heal_time = self._detector.heal_notice_time
-            self.restart_delay()
         self._check_time = now
         self.is_first_reachable = self._detector.select_peer(candidates) == self._index
         if self.is_first_reachable:

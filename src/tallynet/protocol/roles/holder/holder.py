@@ -128,7 +128,7 @@ class Holder:
     def handle_fragments(self, sender: int, message: StoreFragments) -> None:
         self._store.add_fragments(message.fragments)
         self._reconstruction.record_disperser(sender, message.fragments)
-        self._reporter.add_fragments(sender, message.fragments)
+        self._reporter.add_fragments(message.fragments)
         self._report_last_votes()
 
     def handle_receipt_request(self, sender: int, request: ReceiptRequest) -> None:

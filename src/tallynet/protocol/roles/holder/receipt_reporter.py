@@ -10,7 +10,6 @@ from collections.abc import Iterable
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.outage import MIN_ABSENT_FRACTION, MIN_SILENT_COUNT
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import (
     Fragment,
@@ -41,9 +40,6 @@ class ReceiptReporter:
         self._awaited -= self._awaited_phones
         self._logged = NO_PEERS  # the voters of the last call of `discard_votes`
         self._absent = store.epoch.layout.absent
-        self._holders = cell.rule.members
-        # So many absent holders suggest a partition. Fewer are absent in every round.
-        self._partition_count = max(MIN_SILENT_COUNT, MIN_ABSENT_FRACTION * len(cell.holders))
         self._unreported: dict[FragmentKey, None] = {}
         self._is_compact = True  # as last requested
 
@@ -55,9 +51,7 @@ class ReceiptReporter:
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent = absent
 
-    def add_fragments(self, sender: int, fragments: list[Fragment]) -> None:
-        if sender in self._absent and len(self._absent & self._holders) >= self._partition_count:
-            self._absent = NO_PEERS  # it has healed, and all their votes follow
+    def add_fragments(self, fragments: list[Fragment]) -> None:
         self._remove_awaited(PeerSet.from_indices(fragment.voter for fragment in fragments))
         for voter, vote_id, fragment_index, _ in fragments:
             self._unreported[voter, vote_id, fragment_index] = None

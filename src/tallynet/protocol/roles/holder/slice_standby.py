@@ -257,10 +257,7 @@ class SliceStandby:
             stored, gaps = self._store.fragments, assignment.gap_times.items()
             assignment.gap_times = {vote: time for vote, time in gaps if not stored.get(vote)}
         if assignment.executor == self._index:
-            delay = self._detector.hedge_timeout_seconds
-            if self._detector.is_healing:  # the dispersers are sending these slices
-                delay = max(delay, self._timing.ping_interval_seconds)
-            self._pull_slices(slice_index, assignment, delay)
+            self._pull_slices(slice_index, assignment, self._detector.hedge_timeout_seconds)
         elif self._closed_time == math.inf and not is_streamable(self._store, self._cell):
             self._pull_slices(slice_index, assignment, self._timing.pull_delay_seconds)
 

@@ -51,7 +51,6 @@ from tallynet.protocol.replication.election import Election
 from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
 from tallynet.protocol.roles.leader.closing_policy import ClosingPolicy
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
-from tallynet.protocol.roles.leader.heal_announcer import HealAnnouncer
 from tallynet.protocol.roles.leader.holder_survey import HolderSurvey
 from tallynet.protocol.roles.leader.late_voters import LateVoterNotifier
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
@@ -85,7 +84,6 @@ class CellLeader:
         has_proposal: Callable[[], bool],
         get_quorum_time: Callable[[], float | None],
         phones: PhoneAdmissionReporter,
-        heals: HealAnnouncer,
         burst: Burst,
         is_restarted: bool,
     ) -> None:
@@ -101,7 +99,6 @@ class CellLeader:
         self._store = store
         self._router = router
         self._phones = phones
-        self._heals = heals
         self._burst = burst
         self._has_proposal = has_proposal
         self._get_quorum_time = get_quorum_time
@@ -137,7 +134,6 @@ class CellLeader:
         self._claims: dict[int, VoteId] = {}  # by voter: the vectors that wait for `SlotFree`
         self._voting_time = math.inf  # when this peer first learned of a vote
         self.is_leading = False
-        self._is_first = False  # whether it leads, and not as a backup
         self._takeover_time = -math.inf
         self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
         self._requested_voters: set[int] | None = None  # pending at this leader's last request
@@ -296,9 +292,6 @@ class CellLeader:
         elif self._log.proposed is not None:
             self._election.handle_present_quorum()
         was_leading, self.is_leading = self.is_leading, self._election.should_lead()
-        was_first, self._is_first = self._is_first, self.is_leading and not self._election.is_backup
-        if was_first or self._is_first:
-            self._check_heal()
         if was_leading != self.is_leading and not self._is_first_candidate:
             if self.is_leading:
                 self._takeover_time = self._clock.now
@@ -342,14 +335,6 @@ class CellLeader:
             self._propose_entry()
             self._start_next_batch()
             self._late_voters.notify_voters(missing, self._voting_time)
-
-    def _check_heal(self) -> None:
-        """No view names a returning peer as absent, or its substitute would restore its slices."""
-        if self._heals.check_returns(self._get_admitted_voters, not self._is_first):
-            self._tracker.expect_fragments()
-        if self._presence.returning != self._heals.returning:
-            self._presence.returning = self._heals.returning
-            self._presence.share_view(self._find_answered_voters())
 
     def _has_stale_suspicions(self) -> bool:
         """Return whether holders are returning: many, or any just as this peer takes the role."""
@@ -424,7 +409,6 @@ class CellLeader:
             previous is None
             or not is_first
             or self._detector.has_outage
-            or self._detector.is_healing  # the holders have sent their receipts to another leader
             or self._phones.has_requests
         ):
             return ReceiptRequest(height, pending, is_compact)

@@ -47,7 +47,6 @@ class CellReplicator:
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._detector = detector
         self.committed = CellState()
@@ -148,9 +147,6 @@ class CellReplicator:
             return
         self._check_quorums(leader)
         self._confirm_ballot(leader)
-        if self._detector.is_healing and self._acceptor.state.promised > leader.ballot:
-            # A backup on this side has started a ballot. Its own refusal tells this leader at once.
-            self._send_request(self._index, leader.prepare, log_length=0)
         # While replies arrive, the other requests may still be queued on the uplink.
         is_quiet = self._clock.now >= self._progress_time + self._timing.retry_delay_seconds
         for holder in self._cell.holders:
@@ -174,8 +170,6 @@ class CellReplicator:
         length = self._lengths.get(holder)
         if length and length == len(leader.entries) and not self._has_been_sent(holder, length):
             length = self._lengths[holder] = length - 1  # it may have restarted with an old log
-        elif length == 0 and not (leader.entries or self._has_been_sent(holder, 0)):
-            length = None  # it may have promised the ballot of a partition's other side
         if length == len(leader.entries) or not self._detector.watch_peer(holder):
             return
         if self._request.is_due(holder, (holder, bool(leader.entries))):

@@ -221,12 +221,6 @@ class DispersalTracker:
     def record_receipt_request(self, voters: list[int]) -> None:
         self._polled_voters, self._poll_time, self._answered_bitmap = voters, self._clock.now, 0
 
-    def expect_fragments(self) -> None:
-        """After a `HealNotice`, the dispersers send the missing fragments without a request."""
-        self.request_time = self._clock.now
-        for voter, (vote_id, _) in self.uncommitted.items():
-            self._receipts[voter, vote_id].progress_time = self._clock.now
-
     def request_returned_fragments(self, admitted: Admissions, is_batch_due: bool) -> None:
         """After a heal, ask for the fragments that the last batch of receipts shows as missing.
 
@@ -243,12 +237,9 @@ class DispersalTracker:
         if not (is_batch_due or self._clock.check_deadline(deadline)):
             return
         answered_bitmap = self._answered_bitmap & self._reachable_bitmap
-        quiet_time = self._poll_time - self._timing.batch_interval_seconds / 2
         for voter in set(self.list_pending_voters(admitted)).intersection(self._polled_voters):
             vote_id, announcer = self.uncommitted[voter]
             receipts = self._receipts[voter, vote_id]
-            if self._detector.is_healing and receipts.progress_time > quiet_time:
-                continue
             bitmap = answered_bitmap & ~receipts.requested_bitmap
             if (bitmap := bitmap & ~self._get_durable_bitmap(receipts)) and receipts.own_bitmap:
                 receipts.requested_bitmap |= bitmap

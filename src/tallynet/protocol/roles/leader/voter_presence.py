@@ -63,7 +63,6 @@ class VoterPresence:
         self._unconfirmed = (-math.inf, NO_PEERS)  # an outage's time, and those not heard since
         self._shared = self._unlisted
         self._view_time = -math.inf  # when `_shared` was last sent
-        self.returning = NO_PEERS  # after a heal; no view names them as absent
         self._views: dict[int, tuple[PeerSet, int]] = {}  # by peer: as sent, and the session
 
     @property
@@ -271,8 +270,7 @@ class VoterPresence:
     def _find_absent_voters(self) -> PeerSet:
         detector = self._detector
         silent = (v for v in self._unlisted if not detector.was_heard_since(v, self._start_time))
-        absent = (self.acceptors & detector.suspected) | PeerSet.from_indices(silent)
-        return absent - self.returning
+        return (self.acceptors & detector.suspected) | PeerSet.from_indices(silent)
 
     def _send_view(self, peer: int, absent: PeerSet, initial: PeerSet) -> None:
         """A peer that has restarted has the `initial` view again."""

@@ -65,7 +65,6 @@ class Supervisor:
         self._outbox = environment.outbox
         self._settings = height_state.epoch.settings
         self._timing = environment.identity.timing
-        self._detector = detector
         self._epoch = height_state.epoch
         registry = height_state.epoch.registry
         self._quorum = registry.compute_decision_quorum(self._settings)
@@ -282,8 +281,7 @@ class Supervisor:
         """Return the outcome, once all cells have closed for it."""
         if not self.is_checkpointing or self.find_open_cells():
             return None
-        # After a heal, the proposer that has closed them is one that had no quorum.
-        if not (self._detector.is_healing or self._clock.check_deadline(self._adoption_deadline)):
+        if not self._clock.check_deadline(self._adoption_deadline):
             return None
         return Checkpoint(
             self.build_batch(),

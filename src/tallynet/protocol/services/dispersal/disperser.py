@@ -12,7 +12,6 @@ Early in a long voting, a fast delegate *offloads* votes to slower holders, its 
 over in the same way. That lowers the highest upload; see journal/decisions/dispersal.md.
 """
 
-import math
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
 from functools import lru_cache
@@ -342,28 +341,6 @@ class Disperser:
                 dispersal.unsent_indices.discard(fragment_index)
                 self._outbox.count_mark(Mark.FRAGMENT_SENT_AGAIN)
                 self._sender.queue_fragment(dispersal, fragment_index, holder)
-        self.check_timeouts()
-
-    def resend_fragments(self, holders: PeerSet, admitted: PeerSet) -> None:
-        """Send `holders` what a partition has kept from them, with one message for all votes.
-
-        Of the voters `admitted`, they get only the slices that a substitute has got instead.
-        """
-        cell, settled_time = self._cell, self._clock.now - self._timing.pull_delay_seconds
-        items = [item for item in enumerate(cell.holders) if item[1] in holders]
-        for voter, dispersal in self._dispersals.items():
-            if dispersal in self._batch.dispersals:
-                continue
-            slices = {index for index, _ in dispersal.copies if index < cell.slice_count}
-            for index, holder in items:
-                is_needed = voter not in admitted or index in slices
-                if (
-                    is_needed
-                    and dispersal.sent_times.get((index, holder), -math.inf) < settled_time
-                ):
-                    dispersal.unsent_indices.discard(index)
-                    self._outbox.count_mark(Mark.FRAGMENT_SENT_AGAIN)
-                    self._sender.queue_fragment(dispersal, index, holder)
         self.check_timeouts()
 
     def check_timeouts(self) -> None:
