@@ -103,6 +103,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The measurements of release 0.1.0](decisions/measurements-0.1.0.md)
 - [Measurements of 0.2.0 and its fixes](decisions/measurements-0.2.0.md)
 - [Measurements of 0.3.0](decisions/measurements-0.3.0.md)
+- [Measurements after 0.3.0](decisions/measurements-after-0.3.0.md)
 - [Joins and removals](decisions/membership.md)
 - [Memory that grew with each round](decisions/memory-growth.md)
 - [Model checking](decisions/model-checking.md)
