@@ -60,9 +60,10 @@ One run in each line. The runs of `85cca663` and `1a01f7e3` with the same seed w
 | | `caf472da`† | 12201 | 3.83, 4.16, 7.19 | 81, 92, 113 |
 | slow last voters | `85cca663` | 12101 | 7.03, 12.98, 2.03 | 65, 44, 47 |
 | | `1a01f7e3` | 12101 | 6.80, 14.57, 4.76 | 86, 57, 55 |
+| | `85cca663` | 12201 | 8.34 | 84 |
 | | `caf472da`† | 12201 | **failed:** round 1 was not final 120 s after the last submit | 942 |
 
-The failed run came last, and its cause was not known when this was written. Its mean upload was 13.7 V, and it violated only the rules of progress.
+The failed run came last, and its cause was not known when this was written. `85cca663` finished that round with the same seed, so it is probably a regression. Its mean upload was 13.7 V, and it violated only the rules of progress.
 The heal is not reliably faster, and its worst peer uploads more in all four pairs.
 
 [The traced runs](mass-fault-tables.md) show where the time goes. With 90% or more behind NAT, `1a01f7e3` already uploads 28 to 42% more than `85cca663` on average, also without a fault (3.4 against 2.6 V).
