@@ -46,6 +46,8 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | `last_erased_round` does not rise on every peer after a mass pause. | Seen once on a loaded machine, for 180 s. 21 further runs and 120 simulated ones did not repeat it. The simulator does not cover `erased_height` of the real storage. |
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
 | Simulator seeds 78078 on `85c839ae`, and 205606 on a developer's tree | With partial links, a checkpoint recovers votes, and the `Final` then waits for over 500 s. In the second, three servers exchange about 250 task requests and refusals a second. 78078 also fails without the new order of executors or the new rule for renewals of hang-903, and passes on `86f74b6f`. |
+| Simulator seeds 7647 and 770018 | No poll has a quorum after wipes and restarts ([hang-906](../bugs/hang-906-chosen-checkpoint-that-nobody-learns.md)). |
+| Two soaks of 30 peers during the speed work | In one, three removals took minutes, and failed `membership_change_missing`. In the other, rounds with wrong rates took 60 to 74 s. Neither was compared with 0.3.0. |
 | Simulator seed 7300092 | It exceeded its budget of aborts under partial links on a developer's tree, and passed before and after. |
 | Simulator seed 12 at cluster version 7 | It missed the limit of the phase with partial links on `a103d76e`, and passes on `c0a90feb`, perhaps only by timing. The tunnel needs version 8. |
 | A keyboard reports readiness for a task whose minimum of votes exceeds the network's. | The `task publish` of 0.3.0 can order that. Java keyboards, and those that spell, then fail. |
@@ -82,5 +84,5 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Closing a round | Real aborts, the standby count and expiry in steps, by anybody but their developers |
 | Checks | `fault_check` exempts every voter from the rule of inclusion under any link fault; the simulator's late voter meets no paused gateway |
 | Size | 1,000,000 phones after this round's fixes; large or unusual rosters; the connection limit of `--metrics-listen` |
-| Clients | Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
+| Clients | By anybody but their developers: wrong clocks, expired certificates, IPv6-only phones, `[::]`, URLs with paths, and uploads over cut links. Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
 | Alerts | `TallynetGatewayNotSigning` has no case in `alert_cases.yml`. |
