@@ -28,7 +28,7 @@ from benchmarks.tracing.trace import Trace, measure_messages
 HOP_COUNT = 1 + 4 + 3 * 3
 COMMIT_COUNT = 3  # fragments, the cell log, the proposal
 VOTE_MESSAGES, PROPOSAL_MESSAGES = (
-    {"Upload", "StoreFragments"},
+    {"Upload", "UploadPart", "StoreFragments"},
     {"RelayRequest.Accept", "RelayChunk"},
 )
 Row = tuple[str, str, list[float]]  # the title, the format of a figure, and the figures
@@ -173,8 +173,11 @@ class RoundTable:
         """Return the bytes of the first upload; 0 for a voter that disperses its vote itself."""
         events = self._trace.list_peer_events(submit.peer, submit.time, self._final_time)
         sends = (event for event in events if event.kind is Kind.SEND)
-        messages = (message for send in sends for message in measure_messages(send))
-        name, byte_count = next((m for m in messages if m[0] in VOTE_MESSAGES), ("Upload", 0))
+        messages = ((send.argument, *item) for send in sends for item in measure_messages(send))
+        first = next((m for m in messages if m[1] in VOTE_MESSAGES), (0, "Upload", 0))
+        _, name, byte_count = first
+        if name == "UploadPart":  # its other parts go to the same delegate
+            return byte_count + sum(m[2] for m in messages if m[:2] == first[:2])
         return byte_count if name == "Upload" else 0
 
     def _measure_proposal(self) -> int:
