@@ -403,6 +403,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-902: a holder that the polls reached through a relay counted as tunneled](bugs/hang-902-polled-holder-counts-as-tunneled.md)
 - [hang-903: a server in a crash loop keeps a round on thin links undecided](bugs/hang-903-crash-loop-outlasts-the-round.md)
 - [hang-906: a chosen checkpoint that no peer learns (open)](bugs/hang-906-chosen-checkpoint-that-nobody-learns.md)
+- [hang-908: the admissions stop in a first round with few servers (open)](bugs/hang-908-admissions-stop-with-few-servers.md)
 - [hang-931: a silent mass loss passes for congestion](bugs/hang-931-mass-loss-passes-for-congestion.md)
 - [hang-932: a leader waits up to 6 s longer for a voter whose delegate it was](bugs/hang-932-former-delegate-waits-for-a-lost-voter.md)
 - [history-1, gateway-4: a new proposer closed the round without a running phone](bugs/history-1-new-proposer-omits-running-phone.md)

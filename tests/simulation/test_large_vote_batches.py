@@ -121,7 +121,9 @@ def test_delegate_that_has_measured_a_slow_link_returns_the_votes_to_their_voter
     delegates = get_large_delegates(simulation, cell)
     ((delegate, _),) = Counter(delegates.values()).most_common(1)
     voters = [v for v in list_peers(MOBILE_RATES, MEDIUM) if delegates[v] == delegate]
-    simulation.nodes[delegate].process.peer._detector.delays.record_uplink(MEDIUM)
+    simulation.nodes[delegate].process.peer._detector.delays.record_uplink(
+        MEDIUM, is_overstated=False
+    )
     frames = record_messages(simulation, StoreFragments)
 
     admit_votes(simulation, voters)
