@@ -53,13 +53,24 @@ class Peak(Event):
 class Fault(Event, kw_only=True):
     """A killed server starts again after `seconds`; a zone is reconnected.
 
-    For an `external` one, server 0 only announces and records the time.
+    `wipe_server` also deletes its `state/`. `slow_server` lets it run for a quarter of the time.
+    `read_tally` reads the previous round's tally from it. For an `external` one, server 0 only
+    announces and records the time.
     """
 
     action: Literal[
-        "kill_leader", "kill_proposer", "kill_server", "cut_zone", "cut_leader_zone", "external"
+        "kill_leader",
+        "kill_proposer",
+        "kill_server",
+        "wipe_server",
+        "slow_server",
+        "read_tally",
+        "cut_zone",
+        "cut_leader_zone",
+        "external",
     ]
     index: int = 0  # of the server or the zone
+    quorum_share: Share = 0.0  # it also waits until the round has this share of its quorum
 
 
 class Schedule(Struct, kw_only=True, forbid_unknown_fields=True):

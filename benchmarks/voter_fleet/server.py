@@ -7,6 +7,7 @@ import io
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -15,6 +16,7 @@ import threading
 import time
 import traceback
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -40,6 +42,7 @@ POLL_SECONDS, SAMPLE_SECONDS = 0.25, 0.5
 SLOW_SAMPLE_STRIDE = 10  # PSS and the disk are sampled less often
 # The victim is chosen this early, so that its successor is not killed too.
 SELECTION_SECONDS = 3.0
+RUNNING_SECONDS, STOPPED_SECONDS = 0.01, 0.03  # in turn, of a slow server
 PAGE_ROW_COUNT = 500
 READ_TIMEOUT_SECONDS = 300.0
 _MARK = re.compile(r'^tallynet_marks_total{mark="(\w+)"} (\S+)', re.MULTILINE)
@@ -205,10 +208,16 @@ class Supervisor:
         return int(output.split()[0])
 
     def _wait_for_event(self, fault: Fault, lead_seconds: float) -> bool:
-        while time.time() < self._clock.get_start_time(fault) - lead_seconds:
+        get_start_time = self._clock.get_start_time
+        while time.time() < get_start_time(fault) - lead_seconds or self._lacks_votes(fault):
             if self._stopped.wait(0.02):
                 return False
         return True
+
+    def _lacks_votes(self, fault: Fault) -> bool:
+        progress = self._status["progress"]
+        is_below = progress["vote_count"] < fault.quorum_share * progress["quorum"]
+        return is_below and self._clock.stage == fault.first_stage
 
     def _inject_fault(self, number: int, fault: Fault) -> None:
         if not self._wait_for_event(fault, SELECTION_SECONDS):
@@ -218,10 +227,9 @@ class Supervisor:
             "kill_leader": (status["cell"], status["cell_leader"]) == (0, index),
             "kill_proposer": status["proposer"] == index,
             "external": index == 0,
-            "kill_server": fault.index == index,
             "cut_zone": fault.index == get_zone(index),
             "cut_leader_zone": get_zone(status["cell_leader"] or 0) == get_zone(index),
-        }[fault.action]
+        }.get(fault.action, fault.index == index)
         if not (is_victim and self._wait_for_event(fault, 0)):
             return
         self._record.faults.append((number, time.time()))
@@ -229,11 +237,33 @@ class Supervisor:
         if fault.action.startswith("cut_"):
             with self._cut_zone(f"voter_fleet_{index}_{number}"):
                 self._stopped.wait(fault.seconds)
-        elif fault.action.startswith("kill_"):
+        elif fault.action == "slow_server":
+            self._throttle_process(time.time() + fault.seconds)
+        elif fault.action == "read_tally":
+            self._read_tally(fault.round - 1, time.time() + fault.seconds)
+        elif fault.action != "external":
             self._kill_process()
+            if fault.action == "wipe_server":
+                shutil.rmtree(self._path / "state")
             if not self._stopped.wait(fault.seconds):
                 self._start_process()
                 self._stopped.wait()  # the kernel kills the process when this thread ends
+
+    def _throttle_process(self, end_time: float) -> None:
+        while time.time() < end_time and not self._stopped.wait(RUNNING_SECONDS):
+            if (process := self._process) is not None:
+                os.killpg(process.pid, signal.SIGSTOP)
+                time.sleep(STOPPED_SECONDS)
+                os.killpg(process.pid, signal.SIGCONT)
+
+    def _read_tally(self, round_number: int, end_time: float) -> None:
+        probe_count, row_count = self._plan.task.probe_count, 0
+        while time.time() < end_time and not self._stopped.is_set():
+            start = row_count % probe_count
+            stop = min(start + PAGE_ROW_COUNT, probe_count)
+            self._read_resource(round_number, "/tally", f"&start={start}&stop={stop}")
+            row_count += stop - start
+        print(f"server {self._index} has read {row_count} rows", flush=True)
 
     @contextlib.contextmanager
     def _cut_zone(self, table: str):
@@ -268,11 +298,12 @@ class Supervisor:
             except (OSError, http.client.HTTPException) as error:
                 self._record.errors.append(f"round {number} is unreadable: {error}")
 
-    def _read_round(self, number: int) -> ServedRound:
-        def read_resource(suffix: str, query: str = "") -> bytes:
-            path = f"/v1/rounds/{number}{suffix}?timeout={READ_TIMEOUT_SECONDS}{query}"
-            return self._send_request(path, 2 * READ_TIMEOUT_SECONDS)
+    def _read_resource(self, round_number: int, suffix: str, query: str = "") -> bytes:
+        path = f"/v1/rounds/{round_number}{suffix}?timeout={READ_TIMEOUT_SECONDS}{query}"
+        return self._send_request(path, 2 * READ_TIMEOUT_SECONDS)
 
+    def _read_round(self, number: int) -> ServedRound:
+        read_resource = partial(self._read_resource, number)
         plan, hasher, hashes, labels, entry_count = self._plan, RowHasher(self._plan), [], [], 0
         minimum = plan.schedule.build_settings().minimum_label_votes
         first, stop = (

@@ -128,3 +128,14 @@ The rows overlap. `encode_frames` has 4 to 7%, partly because it encodes a large
 So twice the throughput needs several cells, in which a server sees only a part of the votes; that costs the tolerance of a lost zone unless there are 18 servers.
 
 Round 4 also showed [a slow server's backlog](zone-cut.md#a-slow-server) and [a limit on returning phones](zone-cut.md#phones-that-return-late). Their two fixes came after this run, and have not run at this size.
+
+## Run 4: the question
+
+Since run 3, a slow holder refuses its count, rebuilds are paced by their replies, reads must be signed, and much of the protocol has changed. None of that has run with more than 40,000 phones.
+
+- Are the rounds of 1,000,000 phones still exact, also with three times the peak, a zone cut off, a replaced disk and reads of a tally during a peak?
+- Does a round decide within 10 s of its quorum if a counting server is lost just before, and within 30 s if one runs at a quarter of its speed?
+- Which events take over 100 ms at that size?
+
+One machine cannot answer that, for the reasons above: a server that is slow because nine share 32 cores with the phones says nothing about one slow server among eight fast ones. The cluster is the same as before.
+A build that misses a target is fixed, and run again.
