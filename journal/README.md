@@ -186,6 +186,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 
 ## Bugs
 
+- [answers-1: a counted vote of an old round got `round_closed`](bugs/answers-1-counted-vote-of-an-old-round-is-closed.md)
+- [answers-2: after a lost disk, 200 or `already_voted` became `round_closed`](bugs/answers-2-lost-disk-changes-the-answer.md)
 - [api-1: one HEAD request ended a peer](bugs/api-1-head-request-ends-peer.md)
 - [api-2: a read with an invalid permission cost a peer its votes](bugs/api-2-unchecked-permission.md)
 - [api-3: a relay got the token and the vote](bugs/api-3-relay-gets-token.md)

@@ -31,7 +31,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | A recovery adopts a proposal, its command is killed, and that server restarts. | Only `ballot_heights`, in memory, shows the recovery, so no server list may follow. Phones that differ then stop with an error. |
 | `SumEraser` deletes only listed files. | A superseded sum whose file was found damaged may stay on the disk. |
 | A Java state of 0.3.0 has no label archive, and a restore has lost a recovery's list that precedes its own. | The phone has no hash to compare. |
-| A wiped voter repeats a vote that only an aborted attempt has acknowledged. | `ListedVote.check_final_vote` may answer `round_closed`. |
 | A Java state of 0.3.0 was last written by `skipRound`. | It keeps the root trie, and may spell with it once. |
 | A round that a recovery replaces keeps its old `quorum_time`. | The row has only the round's number. |
 | `cluster status` counts a vote in a round without votes. | Seen once, while removed peers were running. |

@@ -112,7 +112,7 @@ class AlreadyVotedError(ApiError):
 
 
 class VoteUnknownError(AlreadyVotedError):
-    """This peer has a vote in the round, but cannot tell whether this vector is the one counted."""
+    """The round is final, and this peer cannot tell whether this vector was admitted."""
 
 
 class NotFinalError(ApiError):

@@ -236,7 +236,8 @@ def test_replay_computes_the_retention_a_fixed_number_of_times_for_each_decision
     assert len(set(counts.values())) == 1
 
 
-def test_confirmation_of_an_old_round_reads_a_bounded_number_of_decisions_at_once(monkeypatch):
+@pytest.mark.parametrize("is_vote", [False, True])
+def test_request_of_an_old_round_reads_a_bounded_number_of_decisions_at_once(is_vote, monkeypatch):
     fleet, read_counts = Fleet(server_count=3, phone_count=120), Counter()
     for index in range(4 * HEIGHTS_PER_SNAPSHOT):
         import_phones(fleet, range(200 + index, 201 + index))
@@ -250,9 +251,11 @@ def test_confirmation_of_an_old_round_reads_a_bounded_number_of_decisions_at_onc
         return read_decision(reader, height)
 
     monkeypatch.setattr(History, "read_decision", count_read)
-    reply = fleet.send_request(phone := fleet.phones[0], 0, phone.build_confirmation(1))
+    phone = fleet.phones[0]
+    request = fleet.build_vote(phone, 1) if is_vote else phone.build_confirmation(1)
+    reply = fleet.send_request(phone, 0, request)
 
-    assert reply.statement.is_counted and any(reply.statement.vote_id)
+    assert (is_vote or reply.statement.is_counted) and any(reply.statement.vote_id)
     assert max(read_counts.values()) <= 2 * HEIGHTS_PER_SNAPSHOT
 
 

@@ -17,7 +17,7 @@ from tallynet.protocol.messages.gateway import SignatureReply, SignatureRequest
 from tallynet.protocol.messages.tallying import CountIncrement, TaskResult
 from tallynet.protocol.records.decision import Abort
 from tallynet.protocol.roles.gateway.signer import sign_statements
-from tallynet.protocol.roles.gateway.vote_id_index import INDEXED_ROUND_COUNT
+from tallynet.protocol.roles.gateway.vote_id_index import INDEXED_ROUND_COUNT, VoteIdIndex
 from tallynet.voter_protocol.certificates import is_contradiction, is_receipt_violated
 from tallynet.voter_protocol.statements import (
     NO_VOTE_ID,
@@ -517,7 +517,31 @@ def test_old_round_has_participations_with_vote_ids():
     old, recent = (fleet.confirm_result([phone], round_number)[0] for round_number in (1, 2))
     assert old.is_counted
     assert [old.vote_id, recent.vote_id] == [item.counted[phone.index] for item in rounds[:2]]
-    assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1)).code == "round_closed"
+
+
+@pytest.mark.parametrize("retained_round_count", [1, 100])
+def test_repeated_vote_of_an_old_round_gets_the_same_answer(retained_round_count):
+    fleet = Fleet(retained_round_count=retained_round_count)
+    late_phone, phone, *_ = fleet.phones
+    receipt = fleet.send_request(phone, 0, fleet.build_vote(phone, 1)).statement
+    fleet.run_round(1, fleet.phones[1:])
+    for round_number in range(2, INDEXED_ROUND_COUNT + 3):
+        fleet.run_round(round_number)
+    fleet.advance_time(60)
+
+    assert fleet.send_request(phone, 1, fleet.build_vote(phone, 1)).statement == receipt
+    assert fleet.send_request(phone, 2, fleet.build_vote(phone, 1, 1)).statement == receipt
+    assert fleet.send_request(late_phone, 1, fleet.build_vote(late_phone, 1)).code == "round_closed"
+
+
+def test_counted_vote_whose_id_no_server_finds_is_not_refused(monkeypatch):
+    fleet = Fleet()
+    for round_number in range(1, INDEXED_ROUND_COUNT + 2):
+        fleet.run_round(round_number)
+    monkeypatch.setattr(VoteIdIndex, "_fetch_admissions", lambda *_: {})
+    phone = fleet.phones[0]
+
+    assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1)).code == "unavailable"
 
 
 def test_lost_labels_are_reported_and_can_be_skipped():

@@ -1,13 +1,20 @@
 """A vector that got `already_voted` gets it again, also if the round ends without the voter."""
 
+import pytest
+
 from tallynet.phone.state import VoteRecord
 from tallynet.protocol.interface import VoteState
+from tallynet.simulation.scenario import build_member
+from tests.simulation.repeated_votes import FIRST, SECOND
 from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
+    join_peers,
+    list_running_peers,
     poll_vote,
     run_round,
     start_fleet,
+    start_network,
     start_peers,
     wait_for_answer,
 )
@@ -42,3 +49,51 @@ def test_phone_repeats_its_refusal_if_an_abort_has_lost_the_acknowledged_vote():
     records[1] = VoteRecord(records[1].attempts, is_counted=False)  # as after that loss
 
     assert poll_vote(simulation, voter, second) is VoteState.ALREADY_VOTED
+
+
+def start_with_acknowledged_vote():
+    """Return the simulation and the voter, which is no holder."""
+    members = [build_member(index, accepts_inbound=index < 12) for index in range(13)]
+    simulation = start_network(members, holders_per_cell=3)
+    assert wait_for_answer(simulation, 12, FIRST) is VoteState.ACKNOWLEDGED
+    return simulation, 12
+
+
+def finish_round_without_vote(simulation, voter):
+    simulation.stop_peers([voter, *simulation.chain.epoch.layout.get_cell(voter).holders])
+    assert voter not in run_round(simulation, list_running_peers(simulation)).counted
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_acknowledgement_of_an_aborted_attempt_never_becomes_round_closed(is_wiped):
+    simulation, voter = start_with_acknowledged_vote()
+    finish_round_without_vote(simulation, voter)
+    run_round(simulation, list_running_peers(simulation))
+    if is_wiped:
+        simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+
+    expected = VoteState.UNKNOWN if is_wiped else VoteState.ACKNOWLEDGED
+    assert wait_for_answer(simulation, voter, FIRST) is expected
+    assert poll_vote(simulation, voter, FIRST, round_number=2) is VoteState.ROUND_CLOSED
+
+
+def test_refusal_after_a_lost_disk_outlives_the_loss_of_the_admitted_vector():
+    simulation, voter = start_with_acknowledged_vote()
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+    finish_round_without_vote(simulation, voter)
+    start_peers(simulation, [voter])
+
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+
+
+def test_peer_that_has_joined_after_an_aborted_round_answers_round_closed():
+    simulation, voter = start_with_acknowledged_vote()
+    finish_round_without_vote(simulation, voter)
+    join_peers(simulation, 1)
+    simulation.wait_for_catch_up([voter + 1], TIMEOUT_SECONDS)
+
+    assert wait_for_answer(simulation, voter + 1, FIRST) is VoteState.ROUND_CLOSED

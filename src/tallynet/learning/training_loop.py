@@ -380,6 +380,8 @@ class TrainingLoop:
             acknowledgement = self._client.submit_vote(
                 vote.round, vote.vector, timeout, task_digest, **readiness
             )
+        except api.VoteUnknownError as error:
+            _logger.warning("%s", error)
         except api.AlreadyVotedError:
             _logger.warning(
                 "round %d: this vote is not counted, because the peer already has another: "

@@ -115,7 +115,7 @@ class VoteState(enum.Enum):
     ROUND_CLOSED = "round_closed"
     ROUND_NOT_OPEN = "round_not_open"
     ALREADY_VOTED = "already_voted"
-    UNKNOWN = "vote_unknown"  # the peer has voted, but cannot tell whether this vector counts
+    UNKNOWN = "vote_unknown"  # the peer cannot tell whether this vector was admitted
     CATCHING_UP = "catching_up"
 
 

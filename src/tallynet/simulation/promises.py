@@ -183,7 +183,10 @@ class PromiseChecker:
             known = submissions.get((peer, vote_id))
             loss_count = None if known is None else known.acknowledged_disk_loss_count
             is_forgotten = loss_count is None or process.node.disk_loss_count > loss_count
-            return peer in self.rounds[round_number].counted and is_forgotten
+            final_round = self.rounds[round_number]
+            return is_forgotten and (
+                peer in final_round.counted or final_round.decision.attempt > 1
+            )
         if state is not VoteState.ROUND_CLOSED and not any(
             voter == peer and other_id != vote_id for voter, other_id in submissions
         ):

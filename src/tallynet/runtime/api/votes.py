@@ -18,8 +18,8 @@ _VOTE_CONFLICTS = {
     VoteState.ROUND_NOT_OPEN: "round {} is not open yet",
     VoteState.ALREADY_VOTED: "this peer has voted with a different vector in round {}",
     VoteState.UNKNOWN: (
-        "this peer has a vote in round {}, but the holders that it reaches cannot tell whether "
-        "this vector is counted"
+        "neither this peer's disk nor a holder that it reaches shows whether this vector was "
+        "admitted in round {}"
     ),
 }
 

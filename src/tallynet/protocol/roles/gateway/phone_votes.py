@@ -215,12 +215,13 @@ class PhoneVotes:
     def _send_requests(self, subject: Subject) -> None:
         pending, epoch = self._pending[subject], self._history.epoch
         round_number, voter = subject.round_number, pending.statement.voter
-        is_indexed = round_number >= self._view.vote_ids.first_round
-        if is_indexed and self._view.is_listed(round_number, voter):
+        if not self._view.vote_ids.prepare_ledger(round_number, voter):
+            return  # the collector's next scan repeats this call
+        if self._view.is_listed(round_number, voter):
             pending.ask_signers()
         elif round_number < epoch.round_number:
             self._collector.batcher.ask_signers(SignatureRequest(0, late_voters=(voter,)))
-            message = f"round {round_number} is decided, and has no receipt for voter {voter}"
+            message = f"round {round_number} is decided, and has no vote of voter {voter}"
             self._collector.finish_collection(subject, RefusalError("round_closed", message))
         elif pending.attempt != epoch.attempt:
             self._refuse_aborted_vote(subject)

@@ -275,9 +275,7 @@ class Routes:
             self._outbox.notify_progress()  # the driver logs a contradiction
         if round_number > self._history.last_final_round:
             raise RefusalError("unavailable", f"round {round_number} is not decided on this server")
-        if self._view.vote_ids.is_cold_read(round_number, voter):
-            self._results.limit_cold_read(round_number, voter)
-            self._view.vote_ids.fetch_vote_id(round_number, voter)  # for the rest of its batch
+        self._load_old_vote_id(round_number, voter)
         if confirmation.decision_hash != (expected := self._view.get_decision_hash(round_number)):
             message = f"the decision_hash of round {round_number} is {expected.hex()}"
             raise RefusalError("other_result", message)
@@ -290,6 +288,11 @@ class Routes:
             ),
             partial(self._send_certificate, request),
         )
+
+    def _load_old_vote_id(self, round_number: int, voter: int) -> None:
+        if self._view.vote_ids.is_cold_read(round_number, voter):
+            self._results.limit_cold_read(round_number, voter)
+            self._view.vote_ids.fetch_vote_id(round_number, voter)  # for the rest of its batch
 
     def _handle_vote(self, request: _Request) -> None:
         signed = require_section(request.body.signed, "signed")
@@ -305,6 +308,7 @@ class Routes:
             raise RefusalError("round_not_open", message)
         if vote.task != (task := self._view.get_task(vote.round_number)):
             raise RefusalError("wrong_task", f"the vote is for {vote.task}; expected {task}")
+        self._load_old_vote_id(vote.round_number, vote.voter)
         payload = None
         if self._votes.needs_vector(vote):
             if transfer.size > (limit := compute_max_payload_size(vote.task)):

@@ -92,6 +92,16 @@ class VoteIdIndex:
             self.fetch_vote_id(number, self._replays.pop(number))
         return True
 
+    def prepare_ledger(self, round_number: int, voter: int) -> bool:
+        """Return whether a lookup of `voter` reads few decisions. Otherwise later events do."""
+        if not (
+            self.is_cold_read(round_number, voter) and self._history.needs_replay(round_number)
+        ):
+            return True
+        self._replays[round_number] = voter
+        self._clock.schedule_check(self._clock.now)
+        return False
+
     def fetch_vote_id(self, round_number: int, voter: int) -> bytes | None:
         """Return None while it is being fetched. The round is the open one, or decided.
 
@@ -99,9 +109,7 @@ class VoteIdIndex:
         """
         if (cached_id := self.old_ids.find_vote_id(round_number, voter)) is not None:
             return cached_id
-        if round_number < self.first_round and self._history.needs_replay(round_number):
-            self._replays[round_number] = voter
-            self._clock.schedule_check(self._clock.now)
+        if not self.prepare_ledger(round_number, voter):
             return None
         if voter not in (ledger := self._history.get_ledger(round_number)).voters:
             return NO_VOTE_ID

@@ -49,12 +49,22 @@ class ListedVote:
             state = self.compare_vote(round_number, digest)
         elif self.record_refusal(round_number) not in (None, digest):
             state = VoteState.ALREADY_VOTED  # as it was while the round was open
+        elif any(self._disk.read_row(Key(Table.ADMISSION, height)) for height in heights):
+            state = VoteState.ALREADY_VOTED
+        elif self._may_have_lost_admission(heights):
+            state = VoteState.UNKNOWN
         if state is VoteState.ACKNOWLEDGED:
             return VoteResult(state, decision.attempt)
         # An acknowledgement stays true after an abort: the record lists its attempt as aborted.
         if earlier_attempt and state is not VoteState.PENDING:
             state = VoteState.ACKNOWLEDGED
         return VoteResult(state, earlier_attempt)
+
+    def _may_have_lost_admission(self, heights: range) -> bool:
+        """No other peer keeps the admissions of an aborted attempt beyond its round."""
+        get_status = self._freshness.get_acceptor_status
+        height = next((h for h in reversed(heights) if get_status(h) is AcceptorStatus.WIPED), 0)
+        return bool(height) and self._index in self._history.build_registry(height).members
 
     def record_refusal(self, round_number: int) -> bytes | None:
         """Return the digest of the saved vote, and keep it beyond the retention of that vote."""
