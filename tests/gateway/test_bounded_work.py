@@ -23,7 +23,7 @@ from tallynet.protocol.services.membership.pending_changes import URGENT_PHONE_C
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.simulation.server_lists import derive_simulated_key
 from tests.gateway.simulated import Fleet
-from tests.simulation.support import start_peers
+from tests.simulation.support import PROBE_COUNT, start_peers
 
 PHONE_COUNT, CHUNK_COUNT = 480, 120  # as many chunks as 1,000,000 phones have
 REQUEST_COUNT = 20
@@ -302,16 +302,34 @@ def test_many_installs_are_registered_without_the_delay_of_a_trickle():
     assert fleet.simulation.scheduler.now < start_time + Timing().membership_delay_seconds / 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limits-5: one event replays it")
-def test_record_of_an_old_round_reads_a_bounded_number_of_decisions_at_once(work):
+def run_rounds_after_many_heights():
     fleet = Fleet(server_count=3, phone_count=120)
     for index in range(4 * HEIGHTS_PER_SNAPSHOT):
         import_phones(fleet, range(200 + index, 201 + index))
     for round_number in range(1, 6):
         fleet.run_round(round_number)
-    history = fleet.get_peer(0)._history
+    return fleet
+
+
+def test_record_of_an_old_round_reads_a_bounded_number_of_decisions_at_once(work):
+    history = run_rounds_after_many_heights().get_peer(0)._history
     history._get_final_ledger.cache_clear()
 
     counts = measure_work(work, lambda: build_final_record(history, 1))
 
     assert counts["decisions"] <= 2 * HEIGHTS_PER_SNAPSHOT
+
+
+def test_read_of_an_old_tally_replays_its_round_on_no_server(work):
+    fleet = run_rounds_after_many_heights()
+    fleet.advance_time(120)
+    for server in fleet.servers:
+        fleet.get_peer(server)._history._get_final_ledger.cache_clear()
+
+    def read_tally():
+        fleet.simulation.clients[0].read_tally(1, range(PROBE_COUNT))
+        fleet.wait_until(lambda: not fleet.simulation.clients[0].is_waiting)
+
+    counts = measure_work(work, read_tally)
+
+    assert counts["decisions"] <= HEIGHTS_PER_SNAPSHOT

@@ -31,7 +31,7 @@ from tallynet.protocol.records.decision import (
     Position,
 )
 from tallynet.protocol.records.keyring import Keyring
-from tallynet.protocol.records.ledger import Ledger, apply_decision
+from tallynet.protocol.records.ledger import Ledger, apply_decision, count_batches
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.versions import VERSION_8
 
@@ -147,6 +147,8 @@ class History:
         self._ledger = Ledger(0)  # of the open round
         self._continued_rounds = array("q")  # the round of each abort and checkpoint
         self._attempt_heights = array("q", [BOOTSTRAP_HEIGHT])  # and each height after an abort
+        # By final round, from 1: its batches, and whether a checkpoint or an abort has listed any.
+        self._batch_counts, self._has_listed_batches = array("I"), bytearray()
         self._sum_heights: dict[int, int] = {}  # by retained round: of its last recorded sum
         # By retained round: the heights after its `Final` that have recorded or voided a sum.
         self._later_heights: dict[int, tuple[int, ...]] = {}
@@ -269,8 +271,13 @@ class History:
         """Return the stored tally of a final, retained round, once a decision has recorded it."""
         if round_number > self.last_final_round or round_number not in self._sum_heights:
             return None
-        ledger = self.get_ledger(round_number)
-        return None if ledger.batches else ledger.sum
+        stored = self.recorded_sums.get(round_number)
+        is_complete = stored and stored.batch_count == self._batch_counts[round_number - 1]
+        return stored if is_complete else None
+
+    def has_sum_stage(self, round_number: int) -> bool:
+        """Return whether the tasks of that round's `Final` have one, without a replay."""
+        return bool(self._has_listed_batches[round_number - 1])
 
     def get_sum_height(self, round_number: int) -> int:
         """Return a height by which the round's entry of `recorded_sums` was recorded, or 0."""
@@ -401,6 +408,9 @@ class History:
         self.keyring = self.keyring.apply_decision(decision)
         if isinstance(decision.outcome, Final):
             self.last_final_round += 1
+            has_own_batch = len(decision.outcome.participants) > len(self._ledger.voters)
+            self._batch_counts.append(count_batches(self._ledger) + has_own_batch)
+            self._has_listed_batches.append(bool(self._ledger.voters))
             self._released_layouts.clear()
             self.needs_confirmations = decision.needs_confirmations
         if isinstance(decision.outcome, Abort | Checkpoint):

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import AbortedAttempt, CohortParticipation, Key, RoundRecord, Table
+from tallynet.protocol.placement.task_graph import TaskGraph
 from tallynet.protocol.records.decision import Abort
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.serialization import decode_value, encode_value
@@ -20,6 +21,7 @@ class RoundSpan(NamedTuple):
 def build_final_record(history: History, round_number: int) -> RoundRecord:
     decision, final = history.get_final(round_number)
     epoch = history.build_epoch(decision.height)
+    graph = TaskGraph(epoch.settings, epoch.layout, history.has_sum_stage(round_number))
     cohorts = {
         cohort: CohortParticipation(len(indices & final.participants), len(indices))
         for cohort, indices in epoch.registry.cohorts.items()
@@ -34,7 +36,7 @@ def build_final_record(history: History, round_number: int) -> RoundRecord:
         labels_digest=final.labels_digest.hex(),
         tally_digest=final.tally_digest.hex(),
         count_exponents_digest=final.count_exponents_digest.hex() or None,
-        tally_part_starts=epoch.graph.tally_part_starts,
+        tally_part_starts=graph.tally_part_starts,
         tally_digest_radix=epoch.settings.gather_radix,
         cohorts=cohorts,
         absent_cohorts=sorted(name for name, item in cohorts.items() if not item.participant_count),

@@ -24,7 +24,7 @@ from tallynet.protocol.placement.task_graph import (
     list_sum_bounds,
 )
 from tallynet.protocol.records.batch import Batch
-from tallynet.protocol.records.ledger import Ledger, apply_decision
+from tallynet.protocol.records.ledger import Ledger, apply_decision, count_batches
 
 
 class TallyPlan:
@@ -144,8 +144,3 @@ def find_tally_plan(history: History, epoch: Epoch, batch_checksum: int | None) 
     folded = apply_decision(epoch.ledger, history.get_decision(epoch.height))
     is_unrecorded = count_batches(folded) > newest.summed_batch_count
     return TallyPlan(history, epoch, None, folded) if is_unrecorded else None
-
-
-def count_batches(ledger: Ledger) -> int:
-    """Count those that are in the sum too."""
-    return ledger.summed_batch_count + len(ledger.batches)

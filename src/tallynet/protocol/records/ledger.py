@@ -72,6 +72,11 @@ class Ledger:
         return stored.attempt == self.attempt and 0 < added_count <= len(self.batches)
 
 
+def count_batches(ledger: Ledger) -> int:
+    """Count those that are in the sum too."""
+    return ledger.summed_batch_count + len(ledger.batches)
+
+
 def compute_ledger(round_number: int, decisions: Iterable[Decision]) -> Ledger:
     """`decisions` ascend, and include those that belong to the round or record its sum."""
     return reduce(apply_decision, decisions, Ledger(round_number))

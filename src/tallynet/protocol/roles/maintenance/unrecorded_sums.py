@@ -9,10 +9,10 @@ import contextlib
 import msgspec
 
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.chain.tally_plan import count_batches
 from tallynet.protocol.environment.clock import Clock
 from tallynet.protocol.records.batch import Sum
 from tallynet.protocol.records.blob import WHOLE_INDEX
+from tallynet.protocol.records.ledger import count_batches
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.roles.maintenance.sum_reporter import SumReporter

@@ -8,7 +8,7 @@ from random import Random
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.holder_tunnel import HolderTunnel
-from tallynet.protocol.chain.tally_plan import TallyPlan, count_batches, find_tally_plan
+from tallynet.protocol.chain.tally_plan import TallyPlan, find_tally_plan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.environment.environment import Environment
@@ -34,6 +34,7 @@ from tallynet.protocol.messages.tallying import (
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.decision import Abort, Decision, Final
+from tallynet.protocol.records.ledger import count_batches
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.services.tallying import stored_sums
@@ -236,18 +237,17 @@ class HeightStates:
         Without a recorded sum, the votes are counted again. With `is_partial`, the result omits
         the last rows if it could otherwise exceed `MAX_PARTIAL_ENTRY_COUNT`.
         """
-        ledger = self._history.get_ledger(round_number)
+        decision, final = self._history.get_final(round_number)
         row_entry_count = min(
-            len(ledger.voters), self._history.get_settings(round_number).class_count
+            len(final.participants), self._history.get_settings(round_number).class_count
         )
         limit = start + max(1, stored_sums.MAX_PARTIAL_ENTRY_COUNT // max(1, row_entry_count))
         is_partial &= limit < stop
-        if ledger.sum is not None and not ledger.batches:
+        if (stored := self._history.find_final_sum(round_number)) is not None:
             sums = self.stored_sums
             demand_rows = sums.demand_first_rows if is_partial else sums.demand_rows
-            tally = demand_rows(ledger.sum, start, stop, permission)
+            tally = demand_rows(stored, start, stop, permission)
             return tally if isinstance(tally, PagedTally) else None
-        decision, final = self._history.get_final(round_number)
         if (runner := self._get_runner(decision.height, None)) is None:
             return None
         if is_partial:  # reads within one part share its transfer

@@ -12,13 +12,12 @@ from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.chain.tally_plan import count_batches
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.placement.task_graph import TaskKind
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
-from tallynet.protocol.records.ledger import Ledger
+from tallynet.protocol.records.ledger import Ledger, count_batches
 from tallynet.protocol.services.tallying.stored_sums import PendingTally, StoredSums
 from tallynet.protocol.services.tallying.work_queue import WorkGroup, WorkGroupFactory
 from tallynet.tally.accumulator import sum_tallies
