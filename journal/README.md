@@ -156,6 +156,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Where a round's time goes](decisions/speed.md)
 - [A server with partial links can end a round without the votes of the others](decisions/split-servers.md) (superseded by [the holder tunnel](decisions/holder-tunnel.md))
 - [Stable leaders with a pre-vote](decisions/stable-leaders.md)
+- [A second server keeps each running sum](decisions/standby-sums.md)
 - [A status that is true in an idle network](decisions/status.md)
 - [Damage, lost commits and read errors](decisions/storage-faults.md)
 - [Storage](decisions/storage.md)

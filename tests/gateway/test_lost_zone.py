@@ -23,6 +23,7 @@ from tallynet.protocol.placement import delegation
 from tallynet.protocol.placement.placement import DEFAULT_UPLINK_KBPS
 from tallynet.protocol.services.blobs.chunks import WINDOW_SECONDS
 from tallynet.protocol.services.tallying import batch_rebuilder, fragment_store
+from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
 from tallynet.protocol.services.tallying.slice_counter import SliceCounter
 from tallynet.protocol.services.tallying.stored_sums import PendingTally
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
@@ -125,20 +126,57 @@ def test_holder_with_a_new_disk_rebuilds_its_slice_in_batches():
     assert fleet.simulation.count_marks()[Mark.VOTE_BATCH_REBUILT]
 
 
-@pytest.mark.xfail(strict=True, reason="folds: a running sum is only in its executor's memory")
-def test_lost_server_causes_no_recount_of_the_slices_of_other_servers(monkeypatch):
-    fleet = Fleet(9, PHONE_COUNT)
-    for phones in (fleet.phones[:300], fleet.phones[300:EARLY_VOTE_COUNT]):
-        fleet.submit_votes(phones, 1)
+def create_fleet_with_batches(batch_count):
+    """The first batch is in the stored sum, and has too many votes for another fold."""
+    fleet, size = Fleet(9, PHONE_COUNT), 100 // batch_count
+    for start, stop in itertools.pairwise([0, *range(300, EARLY_VOTE_COUNT + 1, size)]):
+        fleet.submit_votes(fleet.phones[start:stop], 1)
         request_checkpoint(fleet.simulation)
         fleet.advance_time(30)
-    lost_server = fleet.simulation.chain.epoch.layout.cells[0].holders[-1]  # it has only parity
+    assert len(fleet.simulation.chain.epoch.ledger.batches) == batch_count
+    return fleet
+
+
+@pytest.mark.parametrize("holder_index", [0, -1])  # with a slice, and with only parity
+def test_lost_server_causes_no_recount_of_the_slices_of_other_servers(monkeypatch, holder_index):
+    fleet = create_fleet_with_batches(1)
+    lost_server = fleet.simulation.chain.epoch.layout.cells[0].holders[holder_index]
     counted_votes = record_counted_votes(monkeypatch)
     fleet.simulation.stop_peers([lost_server])
 
     finish_round(fleet, [server for server in fleet.servers if server != lost_server])
 
     assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in counted_votes) == 0
+
+
+def test_layout_without_a_lost_server_causes_no_recount(monkeypatch):
+    fleet = create_fleet_with_batches(5)
+    lost_server = fleet.simulation.chain.epoch.layout.cells[0].holders[1]
+    counted_votes = record_counted_votes(monkeypatch)
+    fleet.simulation.stop_peers([lost_server])
+    fleet.advance_time(20)
+    request_checkpoint(fleet.simulation)
+    assert lost_server in fleet.simulation.chain.epoch.layout.absent
+
+    finish_round(fleet, [server for server in fleet.servers if server != lost_server])
+
+    assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in counted_votes) == 0
+
+
+def test_round_ends_without_the_running_sums_of_a_slow_server(monkeypatch):
+    slow_servers, demand_tally = set(), LedgerSums.demand_tally
+    monkeypatch.setattr(
+        LedgerSums,
+        "demand_tally",
+        lambda s, *rest: PendingTally() if s._index in slow_servers else demand_tally(s, *rest),
+    )
+    fleet = create_fleet_with_batches(1)
+    slow_servers.add(fleet.simulation.chain.epoch.layout.cells[0].holders[1])
+
+    fleet.submit_votes(fleet.phones[EARLY_VOTE_COUNT:QUORUM], 1)
+
+    assert len(fleet.wait_for_decision(1).counted) == QUORUM
+    assert not list_abort_reasons(fleet.simulation)
 
 
 def test_running_sums_that_were_behind_cause_no_recount(monkeypatch):

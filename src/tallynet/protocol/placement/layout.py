@@ -19,6 +19,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import QuorumRule, count_decision_quorum
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.placement import (
+    LARGE_FLEET_PHONE_COUNT,
     PROPOSER_COUNT,
     Indices,
     Mask,
@@ -32,6 +33,7 @@ from tallynet.protocol.placement.relay_tree import (
     RelayTree,
 )
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.versions import VERSION_8
 
 HEIGHTS_PER_ROTATION = 16  # leaders change this rarely so that their connections stay warm
 # High-bandwidth peers that are tried for a lost relay before arbitrary, slower holders.
@@ -45,6 +47,8 @@ SOURCE_ROTATION_SECONDS = 120
 CONNECTED_LEADER_COUNT = 3
 # With 4, a loss of 30% of 1,000 peers leaves some slice to a slower holder in two cases of three.
 FAST_STANDBY_COUNT = 8
+# With more, an order of all servers spreads the 128 running sums unevenly over the workers.
+MAX_STABLE_SERVER_COUNT = 128
 
 
 def get_proposer_offset(placement: Placement, height: int) -> int:
@@ -328,6 +332,30 @@ class Layout:
         position = mix_integers(offset)
         yield self._workers[position % len(self._workers)]
         yield from self._iterate_fallbacks(position)
+
+    @cached_property
+    def has_standby_sums(self) -> bool:
+        """Whether two servers keep each running sum; see journal/decisions/standby-sums.md."""
+        return (
+            self._settings.cluster_version >= VERSION_8
+            and len(self.placement.phones) >= LARGE_FLEET_PHONE_COUNT
+            and 1 < len(self._workers) == len(self._ranked_ordinals)
+            and len(self.placement.servers) <= MAX_STABLE_SERVER_COUNT
+        )
+
+    def iterate_stable_workers(self, offset: int) -> Iterator[int]:
+        """Yield the available workers, in an order that depends only on the registered servers.
+
+        The offsets that begin with one server continue with each of the others in turn.
+        """
+        servers, available = self._stable_workers
+        rotation, position = divmod(offset, len(servers))
+        others = rotate_items(servers[position + 1 :] + servers[:position], rotation)
+        return filter(available.__contains__, itertools.chain([servers[position]], others))
+
+    @cached_property
+    def _stable_workers(self) -> tuple[list[int], set[int]]:
+        return list(self.placement.servers), set(self._workers).intersection(self._ring)
 
     def list_worker_offsets(self, peer: int, start: int, stop: int) -> range:
         """Return the offsets from `start` to `stop - 1` for which `peer` is the first worker."""

@@ -90,7 +90,18 @@ def list_sum_bounds(probe_count: int) -> list[int]:
 
 
 def iterate_sum_executors(layout: Layout, part: int) -> Iterator[int]:
-    return layout.iterate_workers(PROPOSER_COUNT + part)
+    if layout.has_standby_sums:
+        yield from layout.iterate_stable_workers(part)
+    yield from layout.iterate_workers(PROPOSER_COUNT + part)
+
+
+def list_sum_parts(settings: Settings, layout: Layout, peer: int, rank: int) -> list[int]:
+    """Return the parts of the SUM stage whose executor number `rank`, from 0, is `peer`."""
+    return [
+        part
+        for part in range(len(list_sum_bounds(settings.probe_count)) - 1)
+        if peer in itertools.islice(iterate_sum_executors(layout, part), rank, rank + 1)
+    ]
 
 
 @lru_cache(maxsize=4)
@@ -287,12 +298,22 @@ class TaskGraph:
         for index, stage in enumerate(self._stages[: self.root.stage]):
             if stage.kind is TaskKind.LABEL:
                 tasks += [task._replace(stage=index) for task in tasks if task.stage == index - 1]
+            elif stage.kind is TaskKind.SUM and self._layout.has_standby_sums:
+                parts = list_sum_parts(self._settings, self._layout, peer, 0)
+                tasks += [Task(index, 0, part) for part in parts]
             elif stage.kind is not TaskKind.COUNT:
                 start = stage.first_worker
                 stop = start + stage.group_count * stage.part_count
                 for offset in self._layout.list_worker_offsets(peer, start, stop):
                     tasks.append(Task(index, *divmod(offset - start, stage.part_count)))
         return tasks
+
+    def list_standby_sums(self, peer: int) -> list[Task]:
+        """Return the SUM tasks for which `peer` keeps a second running sum."""
+        if not (self._has_sum and self._layout.has_standby_sums):
+            return []
+        parts = list_sum_parts(self._settings, self._layout, peer, 1)
+        return [Task(self._tally_stage, 0, part) for part in parts]
 
     def iterate_executors(self, task: Task, height: int) -> Iterator[int]:
         stage = self._stages[task.stage]
@@ -302,6 +323,8 @@ class TaskGraph:
             yield from self.iterate_executors(self.find_source(task), height)
         elif stage.kind is TaskKind.COUNT:  # it reads votes, which stay with their holders
             yield from self._layout.cells[task.group].iterate_fragment_holders(task.part)
+        elif stage.kind is TaskKind.SUM:
+            yield from iterate_sum_executors(self._layout, task.part)
         else:
             ordinal = task.group * stage.part_count + task.part
             yield from self._layout.iterate_workers(stage.first_worker + ordinal)

@@ -45,6 +45,7 @@ from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
 from tallynet.protocol.services.tallying.progress_reporter import ProgressReporter
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.stored_sums import BlobStore, PendingTally, StoredSums
+from tallynet.protocol.services.tallying.sum_standby import SumStandby
 from tallynet.protocol.services.tallying.task_output import compute_root_digest
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tallynet.protocol.services.tallying.vote_denials import VoteDenials
@@ -119,6 +120,7 @@ class HeightStates:
         self._ledger_sums = LedgerSums(
             environment, history, self._create_work_group, self._demand_batch_rows, self.stored_sums
         )
+        self._sum_standby = SumStandby(environment, self._ledger_sums)
         self._stores: dict[int, VoteStore] = {}
         self._counts: dict[int, HeightCounts] = {}
         self._height_states: dict[int, HeightState] = {}
@@ -326,6 +328,8 @@ class HeightStates:
         self._work.check_timeouts()
         self.stored_sums.check_timeouts()
         self._ledger_sums.check_timeouts()
+        if (state := self._height_states.get(self._history.height)) is not None:
+            self._sum_standby.check_timeouts(state.epoch, state.runner)
         for height in self._list_awaited_heights():
             self.get_store(height)  # it renews the lease
         for height, store in list(self._stores.items()):

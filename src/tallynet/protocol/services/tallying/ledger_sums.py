@@ -1,8 +1,9 @@
 """This peer's running sums of a round's batches, one for each part of the SUM stage that it runs.
 
 They belong to an attempt and not to a height. The first executor of a part adds each batch as soon
-as a decision lists it, so the `Final` waits only for the votes of its own height. Any other peer
-computes the same sum on demand: from the stored sum, and then one batch at a time.
+as a decision lists it, so the `Final` waits only for the votes of its own height. In a large fleet
+of phones, so does the second executor. Any other peer computes the same sum on demand: from the
+stored sum, and then one batch at a time.
 """
 
 import math
@@ -14,7 +15,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.reports import InputLost
-from tallynet.protocol.placement.task_graph import TaskKind
+from tallynet.protocol.placement.task_graph import Task, TaskKind
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.ledger import Ledger, count_batches
@@ -23,6 +24,9 @@ from tallynet.protocol.services.tallying.work_queue import WorkGroup, WorkGroupF
 from tallynet.tally.accumulator import sum_tallies
 from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.steps import Steps
+
+# A new standby waits for a fold if the stored sum lacks more batches. It would need their recount.
+MAX_STANDBY_BATCH_COUNT = 3
 
 # Each takes the first probe, the stop probe, and the peers that the proposer finds unreachable.
 BatchSource = Callable[[Batch, int, int, PeerSet], PagedTally | PendingTally]
@@ -71,7 +75,7 @@ class LedgerSums:
         self._stored_sums = stored_sums
         self._sums: dict[_Key, _RangeSum] = {}
         self._height = 0  # of the next two fields
-        self._own_keys: set[_Key] = set()  # the parts of which this peer is the first executor
+        self._own_keys: set[_Key] = set()  # the parts whose sums this peer keeps up to date
         self._unfinished_keys: list[_Key] = []  # those of them that lack a batch
         self._cleanup_time = self._report_time = -math.inf
         # A server that keeps losing its disk would fetch its inputs again after each start.
@@ -105,6 +109,11 @@ class LedgerSums:
                 return tally
             state.work.submit_steps(self._store_total(state, batch_count, [*addends, tally]))
         return state.totals[target]
+
+    def is_up_to_date(self, task: Task) -> bool:
+        """Return whether the current height's SUM `task` would need no earlier batch here."""
+        state = self._sums.get(self._build_key(task))
+        return state is not None and count_batches(self._history.epoch.ledger) in state.totals
 
     def list_awaited_heights(self) -> list[int]:
         """Return those of the open round's batches that an own part lacks, the oldest first."""
@@ -143,11 +152,14 @@ class LedgerSums:
     def _list_own_keys(self) -> list[_Key]:
         epoch = self._history.epoch
         tasks = epoch.graph.list_own_tasks(self._index) if epoch.ledger.voters else []
-        return [
-            _Key(epoch.round_number, epoch.attempt, *epoch.graph.get_range(task))
-            for task in tasks
-            if epoch.graph.get_kind(task) is TaskKind.SUM
-        ]
+        keys = [self._build_key(t) for t in tasks if epoch.graph.get_kind(t) is TaskKind.SUM]
+        is_near = len(epoch.ledger.batches) <= MAX_STANDBY_BATCH_COUNT
+        standby_keys = map(self._build_key, epoch.graph.list_standby_sums(self._index))
+        return keys + [key for key in standby_keys if is_near or key in self._sums]
+
+    def _build_key(self, task: Task) -> _Key:
+        epoch = self._history.epoch
+        return _Key(epoch.round_number, epoch.attempt, *epoch.graph.get_range(task))
 
     def _store_total(
         self, state: _RangeSum, batch_count: int, addends: list[PagedTally]

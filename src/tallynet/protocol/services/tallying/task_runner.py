@@ -456,4 +456,6 @@ class TaskRunner:
             self._clock.schedule_check(self._clock.now)  # for the SUM task, or the proposer
         elif self._is_current and output is not None and output.tally is not None:
             self._counts.tallies[job.task] = output
+        elif self._is_current and self._epoch.layout.has_standby_sums:
+            self._clock.schedule_tick()  # for `SumStandby`
         self._publisher.push_output(job)

@@ -1,0 +1,26 @@
+# A second server keeps each running sum
+
+## Problem
+
+A round's `Final` adds its last votes to 128 running sums. Each was in the memory of one server. So a lost server made the others count all batches again that were in no stored sum,
+which are up to half of the votes ([limits-11](../bugs/limits-11-lost-server-causes-a-recount.md)). The next layout then moved all 128 sums, which repeated that. A slow server kept its sums, and the round waited for them.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Fold after every second batch | A fold encodes and stores the whole sum, and a loss would still leave two or three batches to count again, at 9 s each with 1,000,000 phones. Not built. |
+| Holders keep the count of each batch | The batches' tallies together are several times their sum, and the lost holder's slice must still be rebuilt. Not built. |
+| A new executor copies the sum from another | It needs a second copy too, and a new transfer. Not built. |
+| A slow executor refuses, as a slow holder does | If both executors lag, the refusal leads to one that has nothing. Not built. |
+| **A standby for each sum, in an order that survives a loss** | Chosen. |
+
+## The design
+
+- Part p belongs to registered server p mod n. Its standby is one of the others, a different one for each of a server's parts. A layout only skips the absent servers, so the standby becomes the first executor, and no other sum moves.
+- Both add each batch as soon as a decision lists it. A new standby waits until the stored sum lacks at most three batches, since it would cause the recount that it is meant to prevent.
+- A lost executor is suspected, and its consumers turn to the standby as before. A slow one is not suspected. So a standby runs its SUM tasks by itself if the height outlasts its own by 1.5 s (`sum_standby.py`).
+
+It applies from cluster version 8 and 1,000 phones, where all holders are workers. Only the executors change: no message, and no bound or digest of a part.
+
+Two lost servers that share a part still cause a recount, as do a restarted server, in the background, and a join or removal of a server.
