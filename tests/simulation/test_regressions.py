@@ -8,12 +8,6 @@ from tallynet.simulation.runner import run_scenario
 from tallynet.simulation.stored_runs import read_run
 
 PATHS = sorted(Path(__file__).with_name("regressions").glob("*.json"))
-PATHS.append(
-    pytest.param(
-        Path(__file__).with_name("known_failures") / "seed_7320079.json",
-        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="limits-907"),
-    )
-)
 
 
 @pytest.mark.parametrize("path", PATHS, ids=lambda path: path.stem)

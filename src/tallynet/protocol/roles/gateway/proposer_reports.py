@@ -33,8 +33,12 @@ class ProposerReporter:
         self._requesters: dict[int, float] = {}  # with an expiry
 
     def add_requester(self, peer: int) -> None:
-        """`peer` proposes, although this one may expect another to. It gets the next report."""
-        self._requesters[peer] = self._clock.now + self._timing.demand_lease_seconds
+        """`peer` proposes, although this one may expect another to. It gets the next report.
+
+        In a long wait it repeats its request at `reminder_interval_seconds`, and one may be lost.
+        """
+        seconds = 2 * self._timing.reminder_interval_seconds + self._timing.max_retry_delay_seconds
+        self._requesters[peer] = self._clock.now + seconds
         self._destination = ()
 
     def report_phones(

@@ -33,7 +33,7 @@ class RunningPhoneReports:
         self._uploading: dict[int, tuple[PeerSet, float]] = {}
         self._delayed_phones = NO_PEERS  # their gateway was silent at the straggler timeout
         self._request = PendingRequest(detector)
-        self._check_time = -math.inf
+        self._start_time = self._check_time = -math.inf
         self._report_deadline = math.inf
 
     def handle_report(self, sender: int, report: RunningPhones | UploadingPhones) -> None:
@@ -45,10 +45,13 @@ class RunningPhoneReports:
         """Call it on every check while this peer proposes, and the round has a vote."""
         now, timing = self._clock.now, self._timing
         if now > self._check_time + timing.ping_timeout_seconds:  # after a takeover or a pause
-            self._report_deadline = now + timing.outage_timeout_seconds
+            self._start_time, self._report_deadline = now, now + timing.outage_timeout_seconds
         self._check_time = now
         for gateway in self._gateways:
-            if self._detector.watch_peer(gateway) and self._request.is_due(gateway, gateway):
+            # After its first report, a gateway sends each change unasked while it has the request.
+            wait_seconds = now - self._start_time if gateway in self._running else 0
+            delay = timing.compute_ping_interval(wait_seconds)
+            if self._detector.watch_peer(gateway) and self._request.is_due(gateway, gateway, delay):
                 self._outbox.send_message(gateway, RunningPhonesRequest(self._epoch.height))
 
     def find_unreported_gateways(self, admitted: PeerSet) -> PeerSet:
