@@ -1,7 +1,10 @@
-# hang-906: a chosen checkpoint that no peer learns (open)
+# hang-906: the simulator wiped three of five acceptors, and expected a decision
 
 - **Found by:** simulator seed 7647, during the work on stragglers.
-- **Symptom:** A checkpoint is chosen by four servers, but no peer learns it. Three disks are wiped and two servers have restarted, so every poll ends with "too few can vouch". The simulator expects a decision from those peers, and gets none in 230 s.
-- **Cause:** Not traced. Either the quorum rule is stricter than documented, or the simulator's `FaultBounds` takes the peers for a quorum of the next height. The same schedule passes on `1a01f7e3`, but any change of timing makes it another run. Seed 770018 failed in a similar state on a build just before `ab2b26fa`.
-- **Open:** No fix was tried. `caf472da` changed the timing, and neither this schedule under 23 seeds nor that of 770018 fails on it. That is no fix.
-- **Test:** None shows it today. To see it, replay `tests/simulation/regressions/seed_7647.json` on `e627cc70`.
+- **Symptom:** A checkpoint was chosen by four servers, but no peer learned it. Every poll then ended with "too few can vouch", for 230 s.
+- **Trace** (`tests/simulation/regressions/seed_7647.json` on `e627cc70`): Peer 1 was wiped, and caught up at height 3, so it counted as wiped until that height ended.
+  The checkpoint of height 3, which registers a sixth acceptor, was chosen at 110.27 s. Peers 0 and 2 were wiped 0.06 s later, before any disk had the decision.
+  Height 3 had to be decided again, with three of its five acceptors wiped. The guarantees say that the network then stops and says why, and it did.
+- **Cause:** The simulator's `FaultBounds` counted the intact acceptors of the height after the last *chosen* decision: three of six. The protocol was right.
+- **Fix:** It checks each height from the newest one that a remaining disk has reached. With only that file changed, the replay passes on `e627cc70`.
+- **Test:** `tests/simulation/test_fault_bounds.py`. It also shows that the network learns the checkpoint and goes on after two such wipes.

@@ -129,16 +129,22 @@ class FaultBounds:
         """Return whether at most half of the acceptors of this and the next height are wiped.
 
         A peer is wiped up to the height at which a quorum confirms it, also for heights that it
-        never reached. It answers as wiped until it has the decision of that height.
+        never reached. It answers as wiped until it has the decision of that height. A chosen
+        decision that no remaining disk has needs a quorum of its own height again.
         """
+        chain, nodes = self._chain, self._simulation.nodes
         wiped = new_wiped | {
             peer
-            for peer, node in self._simulation.nodes.items()
+            for peer, node in nodes.items()
             if self._is_wiped(peer, node.storage.get_height()) and not node.member.is_intermittent
         }
-        acceptors = self._chain.get_acceptors(self._chain.epoch.height)
-        intact = set(acceptors) - wiped - self._removals - new_removals
-        return len(wiped - self._chain.epoch.registry.removed) <= len(intact)
+        stored_heights = [nodes[peer].storage.get_height() for peer in nodes.keys() - new_wiped]
+        first_height = min(max(stored_heights, default=BOOTSTRAP_HEIGHT), chain.epoch.height)
+        return all(
+            len(wiped - chain.get_epoch(height).registry.removed)
+            <= len(set(chain.get_acceptors(height)) - wiped - self._removals - new_removals)
+            for height in range(first_height, chain.epoch.height + 1)
+        )
 
     def _is_loss_tolerated(self, peer: int, height: int, is_rollback: bool) -> bool:
         for members, rollback_tolerance in self._iterate_instances(peer, height):
