@@ -148,8 +148,8 @@ def test_stopped_holder_does_not_keep_the_tunnel_from_asking_another():
     assert simulation.nodes[0].process is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="durability-32: repeats after 150 s")
 def test_lost_tunnel_request_delays_the_round_by_under_a_minute():
+    """durability-32"""
     simulation, _, others = split_three_servers(is_listed=False)
 
     def interrupt_tunnel(decision):

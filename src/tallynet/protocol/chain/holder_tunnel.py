@@ -25,7 +25,7 @@ from tallynet.protocol.genesis import Member
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.blobs import BlobReceipt, StoreBlob
 from tallynet.protocol.messages.inventory import InventoryReply, InventoryRequest, SealedMessage
-from tallynet.protocol.messages.links import Ping, Pong
+from tallynet.protocol.messages.links import Ping, PingPayload, Pong
 from tallynet.protocol.messages.tallying import FragmentsReply, FragmentsRequest
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.records.serialization import BoundedDecoder, encode_value
@@ -45,6 +45,7 @@ class _Route:
     probe_time: float = -math.inf
     intermediary: int | None = None
     answer_time: float = -math.inf
+    answered_probe_time: float = -math.inf  # when the last answered probe was sent
     poll_deadline: float = -math.inf  # an earlier answer is from a holder that polls reach
     expiry: float = -math.inf
 
@@ -89,8 +90,9 @@ class HolderTunnel:
         interval = self._timing.compute_ping_interval(now - route.start_time)
         if now >= route.probe_time + interval * (1 if is_open else 0.5):
             route.probe_time, known = now, route.intermediary
+            payload = PingPayload(max(0, int(1000 * (now - route.start_time))), b"")
             for peer in [known] if is_open and known is not None else self._list_candidates(holder):
-                self._send_sealed(peer, holder, Ping(epoch.height))
+                self._send_sealed(peer, holder, Ping(epoch.height, payload=payload))
         return is_open
 
     def is_searching(self, holder: int) -> bool:
@@ -110,6 +112,13 @@ class HolderTunnel:
         start_time = max(route.poll_deadline, self._clock.now - self._timing.tally_timeout_seconds)
         is_recent = time > max(start_time, self._detector.get_heard_time(holder))
         return is_recent and self._history.epoch.is_server(holder)
+
+    def has_drained(self, holder: int, request_time: float) -> bool:
+        """Return whether a request of `request_time` has been answered or lost.
+
+        A route keeps the order of its messages, so the answer to a later probe proves that.
+        """
+        return self._routes[holder].answered_probe_time > request_time
 
     def record_poll(self, responders: PeerSet) -> None:
         """They have answered through relays. A probe's answer can follow that of the poll."""
@@ -137,7 +146,8 @@ class HolderTunnel:
         if (message := self._open_message(sealed)) is None:
             return
         if type(message) is Ping:
-            self._send_sealed(sender, source, Pong(epoch.height))
+            request_id = None if message.payload is None else message.payload.request_id
+            self._send_sealed(sender, source, Pong(epoch.height, request_id))
             return
         if (route := self._routes.get(source)) is not None:
             if self._clock.now >= route.expiry:
@@ -145,6 +155,9 @@ class HolderTunnel:
                 self._clock.schedule_check(self._clock.now)
             interval = self._timing.compute_ping_interval(self._clock.now - route.start_time)
             route.answer_time = self._clock.now
+            if type(message) is Pong and sender == route.intermediary:
+                seconds = (message.request_id or 0) / 1000
+                route.answered_probe_time = min(route.start_time + seconds, route.probe_time)
             route.expiry = self._clock.now + interval + self._timing.demand_lease_seconds
         if type(message) is not Pong:
             if isinstance(message, _Request):

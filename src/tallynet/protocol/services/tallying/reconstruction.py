@@ -206,8 +206,6 @@ class FragmentReconstruction:
 
     def handle_fragments_reply(self, sender: int, reply: FragmentsReply) -> None:
         for rebuild in list(self._rebuilds.values()):
-            if reply.fragments and sender in rebuild.tunnel_times:  # the queue is advancing
-                rebuild.tunnel_times[sender] = self._clock.now
             if rebuild.voter != reply.voter or rebuild.vote is not None:
                 continue
             if reply.has_vote:  # it answers a `RestoreRequest`, so nothing is lost
@@ -352,8 +350,10 @@ class FragmentReconstruction:
         now, timeout = self._clock.now, self._timing.tally_timeout_seconds
         for peer in holders[: rebuild.cell.slice_count]:
             rebuild.tunnel_deadline = min(rebuild.tunnel_deadline, now + timeout)
-            # A repeat would queue behind the reply, on a link that can be a phone's.
-            if now >= rebuild.tunnel_times.get(peer, -math.inf) + timeout / 2:
+            # A timer would repeat a reply that is still queued on a thin link.
+            time = rebuild.tunnel_times.get(peer)
+            is_due = time is None or tunnel.has_drained(peer, time)
+            if is_due and peer not in rebuild.contributors:
                 rebuild.tunnel_times[peer] = now
                 heights = (self._store.current_height, self._epoch.height)
                 request = FragmentsRequest(*heights, rebuild.voter, rebuild.vote_id)
