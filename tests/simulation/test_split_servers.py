@@ -15,6 +15,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     abort_attempt,
     admit_votes,
+    begin_checkpoint,
     cut_links,
     get_status,
     list_abort_reasons,
@@ -296,3 +297,23 @@ def test_server_that_reaches_only_the_outbound_only_peers_of_a_large_fleet_can_v
     simulation.scheduler.advance_time(180)
 
     assert simulation.last_final_round == 2
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_listed_quorum_of_votes_does_not_wait_for_a_holder_that_cannot_decide(is_aborted):
+    """hang-942: no voter asks for an admission. hang-941: an abort opens a tunnel.."""
+    simulation, (holder, *omitted), _ = start_fleet(4, 0, 8, straggler_timeout_seconds=20.0)
+    outbound_only, chain = list(range(4, 12)), simulation.chain
+    simulation.stop_peers(omitted)
+    run_round(simulation, [holder, *outbound_only])
+    cut_links(simulation, [holder], omitted)
+    if is_aborted:
+        abort_attempt(simulation, holder)
+    admit_votes(simulation, voters := {holder, *outbound_only[:-1]})
+    begin_checkpoint(simulation)
+    simulation.wait_until(lambda: chain.epoch.ledger.batches, TIMEOUT_SECONDS, "the checkpoint")
+
+    cut_links(simulation, [holder], outbound_only[2:])
+    start_peers(simulation, omitted)
+
+    assert wait_for_participants(simulation) == voters

@@ -169,14 +169,20 @@ class AbortPolicy:
         """The layout's servers are running, and only outbound-only peers link them to this one.
 
         Either side can abort the attempts of the other. So the timeout doubles with each attempt,
-        and is the longest while no vote waits on this side.
+        and is the longest while no vote waits on this side, and the listed votes do not suffice.
         """
-        supervisor = self._supervisor
-        voters = supervisor.blocked_leaders.find_blocked_voters() - supervisor.admitted
-        # A voter also asks this side briefly while the other one admits its vote.
-        self._waiting_time = min(self._waiting_time, self._clock.now) if voters else math.inf
+        supervisor, now = self._supervisor, self._clock.now
+        if supervisor.blocked_leaders.find_blocked_voters() - supervisor.admitted:
+            self._waiting_time = min(self._waiting_time, now)
+        elif not supervisor.find_shortfall() and supervisor.target.check_target(
+            supervisor.vote_count
+        ):  # a side that can decide closes the round within the straggler timeout
+            time = now + self._epoch.settings.straggler_timeout_seconds
+            self._waiting_time = min(self._waiting_time, time)
+        else:  # a voter also asks this side briefly while the other one admits its vote
+            self._waiting_time = math.inf
         timeout = self._timing.failover_timeout_seconds
-        idle_seconds = max(0.0, self._waiting_time - min(self._polls.start_time, self._clock.now))
+        idle_seconds = max(0.0, self._waiting_time - min(self._polls.start_time, now))
         return min(
             idle_seconds
             + timeout * (1 << min(self._epoch.attempt - 1, MAX_TIMEOUT_DOUBLING_COUNT)),

@@ -36,7 +36,9 @@ class LossReports:
         self._clock = environment.clock
         self._timing = environment.identity.timing
         self._height = epoch.height
-        self._reachable = epoch.registry.acceptors  # by any route, at the last complete poll
+        self._released_heights = epoch.ledger.released.keys()
+        self._responders = epoch.registry.acceptors  # of the last complete poll
+        self._tunneled = NO_PEERS  # it has missed them, but they answer through another peer
         self._times: dict[Loss, float] = {}  # of the last report
         self.refuted = NO_PEERS  # the silent sources that have answered a later poll
 
@@ -47,7 +49,7 @@ class LossReports:
 
     @property
     def reachable(self) -> PeerSet:
-        return self._reachable
+        return self._responders | self._tunneled
 
     @property
     def has_reports(self) -> bool:
@@ -67,7 +69,8 @@ class LossReports:
     def record_complete_poll(self, responders: PeerSet, tunneled: PeerSet = NO_PEERS) -> None:
         for loss in self._list_reports():
             self.refuted |= loss.silent_sources
-        self._reachable, self.refuted = responders | tunneled, self.refuted & responders
+        self._responders, self._tunneled = responders, tunneled
+        self.refuted &= responders
 
     def list_proven_losses(self, kind: LossKind) -> list[Loss]:
         """Return those that the last poll confirms, in the order of their last reports."""
@@ -76,7 +79,7 @@ class LossReports:
             loss
             for loss in sorted(reports, key=reports.__getitem__)
             if loss.kind is kind
-            and classify_failure(loss.silent_sources, self._reachable) is Outcome.ABSENT
+            and classify_failure(loss.silent_sources, self._find_available(loss)) is Outcome.ABSENT
         ]
 
     def list_losses(self, kind: LossKind) -> list[Loss]:
@@ -90,6 +93,11 @@ class LossReports:
     def find_report_time(self, kind: LossKind) -> float:
         """Return that of the last report which the last poll confirms."""
         return max(map(self._times.__getitem__, self.list_proven_losses(kind)), default=-math.inf)
+
+    def _find_available(self, loss: Loss) -> PeerSet:
+        """The tunnel fetches no closed set, no blob, and no vote of a height without a release."""
+        is_tunneled = loss.voter is not None and loss.height in self._released_heights
+        return self.reachable if is_tunneled else self._responders
 
     def _list_reports(self) -> dict[Loss, float]:
         start_time = self._clock.now - self._timing.abort_timeout_seconds
