@@ -44,7 +44,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | --- | --- |
 | `last_erased_round` does not rise on every peer after a mass pause. | Seen once on a loaded machine, for 180 s. 21 further runs and 120 simulated ones did not repeat it. The simulator does not cover `erased_height` of the real storage. |
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
-| Simulator seeds 78078 on `85c839ae`, and 205606 on a developer's tree | With partial links, a checkpoint recovers votes, and the `Final` then waits for over 500 s. In the second, three servers exchange about 250 task requests and refusals a second. 78078 also fails without the new order of executors or the new rule for renewals of hang-903, and passes on `86f74b6f`. |
 | Simulator seeds 7647 and 770018 | No poll has a quorum after wipes and restarts ([hang-906](../bugs/hang-906-chosen-checkpoint-that-nobody-learns.md)). |
 | Two soaks of 30 peers during the speed work | In one, three removals took minutes, and failed `membership_change_missing`. In the other, rounds with wrong rates took 60 to 74 s. Neither was compared with 0.3.0. |
 | Simulator seed 7300092 | It exceeded its budget of aborts under partial links on a developer's tree, and passed before and after. |
