@@ -1,6 +1,5 @@
 """Released votes count if the network reaches their holders only through another peer."""
 
-import pytest
 from msgspec.structs import replace
 
 from tallynet.protocol.environment.marks import Mark
