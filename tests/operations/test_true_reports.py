@@ -69,6 +69,20 @@ def test_cohort_whose_phones_have_expired_is_first_and_shows_its_loss():
     assert re.search("shrunk [^a-z]*(Round [^a-z]*)*3 was 10", render_text(snapshot))
 
 
+def test_cohort_of_non_voting_servers_has_no_participation():
+    snapshot = build_large_snapshot()
+    for item in snapshot.final_rounds:
+        item.record.cohorts["datacenter"] = CohortParticipation(0, 7)
+    cohort = CohortAttendance(registered_count=7, vote_count=0, not_voted=[], unreachable=[])
+    attendance = Attendance(OPEN_ROUND, 1, True, {"datacenter": cohort})
+    reader = SnapshotReader(SimpleNamespace(get_attendance=lambda: attendance))
+    reader._fetch_attendance()
+
+    assert "datacenter" in render_text(snapshot)
+    snapshot = replace(snapshot, non_voting_cohorts=reader._non_voting_cohorts)
+    assert "datacenter" not in render_text(snapshot)
+
+
 def test_missing_accuracy_is_explained():
     snapshot = build_large_snapshot(has_accuracy_probes=True, minimum_label_votes=3)
     assert "it needs 3 voters with held-out text" in render_text(snapshot)

@@ -66,7 +66,11 @@ def render_page(snapshot: Snapshot | None, error: str | None, is_complete: bool 
         age_seconds=time.time() - snapshot.read_time,
         is_reason_current=status.progress.vote_count == snapshot.status.progress.vote_count,
         missing_cohorts=_list_missing_cohorts(snapshot.attendance, is_confirming),
-        cohort_histories=_list_cohort_histories(snapshot.final_rounds),
+        cohort_histories=[
+            history
+            for history in _list_cohort_histories(snapshot.final_rounds)
+            if history.mean_fraction or history.name not in snapshot.non_voting_cohorts
+        ],
         times=times,
         longest_seconds=max((sum(item) for item in times.values() if item), default=0) or 1,
         cohort_limit=None if is_complete else SHOWN_COHORT_COUNT,

@@ -41,6 +41,7 @@ class Snapshot:
     open_record: RoundRecord | None  # None while the peer is catching up
     attendance: Attendance | None  # None if no proposer has answered for this attempt
     final_rounds: list[FinalRound]  # newest first
+    non_voting_cohorts: frozenset[str] = frozenset()  # all of their peers are `non_voting`
 
 
 class SnapshotReader:
@@ -49,6 +50,7 @@ class SnapshotReader:
         self._client = client
         self._lock = threading.Lock()
         self._attendance: Attendance | None = None
+        self._non_voting_cohorts = frozenset[str]()  # of the last attendance that has arrived
         self._final_rounds: dict[int, FinalRound] = {}  # of one chain of decisions
         self._threads: dict[str, threading.Thread] = {}  # by the name of their function
 
@@ -73,8 +75,9 @@ class SnapshotReader:
         ):
             attendance = None
         final_rounds = [known[number] for number in round_numbers if number in known]
+        cohorts = self._non_voting_cohorts
         self.last_snapshot = Snapshot(
-            time.time(), status, metrics, open_record, attendance, final_rounds
+            time.time(), status, metrics, open_record, attendance, final_rounds, cohorts
         )
 
     def _ensure_thread(self, name: str, function: Callable[[], None]) -> threading.Thread:
@@ -90,9 +93,15 @@ class SnapshotReader:
 
     def _fetch_attendance(self) -> None:
         try:
-            self._attendance = self._client.get_attendance()
+            self._attendance = attendance = self._client.get_attendance()
         except ClientError:
             self._attendance = None
+        else:
+            self._non_voting_cohorts = frozenset(
+                name
+                for name, cohort in attendance.cohorts.items()
+                if not (cohort.vote_count or cohort.not_voted)
+            )
 
     def _fetch_rounds(self, round_numbers: range) -> None:
         """Read all records first, because labels can take long to arrive at a phone."""
