@@ -79,3 +79,7 @@ def test_second_learner_is_refused_after_the_configuration_is_replaced(peer):
     peer.submit_vote = submit_vote
     run_training("--checkpoint=new.npz")
     assert "another `learn train` uses the peer" in outputs[0]
+
+
+def test_timeout_can_be_as_long_as_its_default_of_7_days(peer):
+    assert "after round 2" in run_training("--checkpoint=new.npz", f"--timeout={7 * 86_400}")

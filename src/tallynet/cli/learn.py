@@ -28,7 +28,7 @@ from tallynet.cli.options import (
     EXISTING_FILE,
     OUTPUT_FILE,
     ROUND_NUMBER,
-    SECONDS,
+    ROUND_SECONDS,
     vote_on_every_probe_option,
 )
 from tallynet.client import Client
@@ -183,7 +183,7 @@ def _add_network(task: KeyboardTask, bridge_settings: dict[str, int] | None) -> 
 @vote_on_every_probe_option
 @click.option(
     "--timeout",
-    type=SECONDS,
+    type=ROUND_SECONDS,
     show_default="3600; 7 days with intermittent peers or a participation target",
     help="Longest wait for the peer, and for a round's labels.",
 )

@@ -39,6 +39,7 @@ class _Seconds(NumberRange):
 
 
 SECONDS = _Seconds(0, 86_400)
+ROUND_SECONDS = _Seconds(0, 365 * 86_400)  # a round of sleeping phones can take days
 
 rotation_option = click.option(
     "--rotation-percent",
