@@ -129,8 +129,9 @@ def submit_orders(peer_directory: Path, orders_path: Path, timeout: float) -> No
             if error.code != "invalid_signature":
                 raise
             raise OperatorError(
-                f"the network has skipped {_describe_order(order)}, because an order of another "
-                f"ledger has overtaken it; sign it again, with --peer {peer_directory}"
+                f"the network has skipped {_describe_order(order)}, because a recovery has "
+                "withdrawn it, or an order of another ledger has overtaken it; sign it again, with "
+                f"--peer {peer_directory}"
             ) from error
 
 
