@@ -54,7 +54,7 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
 | The proposer changes while a gateway is paused. | The new one does not await that gateway's phones unless it has heard it lately. Four simulated cases did not show it. |
 | After `--target-timeout`, a new proposer begins the straggler wait anew. | `handle_progress` records no announcement below the target. |
-| A phone that cannot use the open task still confirms. | It then never expires, and stays in the quorum. |
+| Under partial links, a rival proposer finishes checkpoints without the sums that the first has stored. | From the third on, each waits the whole checkpoint delay again ([folds](folds.md)). |
 | `learn visit` fetches old labels and tasks before it confirms. | A lost task file or a long backlog delays its confirmation. |
 | `TrainingLoop` on a running phone downloads an announced task between two votes. | A slow download delays the next vote, and an error restarts it at offset 0. |
 | A server of the old release joins in the `Final` that applies an upgrade. | No poll has asked it. |
@@ -80,7 +80,7 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Recoveries | With servers of 0.3.0, `learn visit`, the Java keyboard, task switches or `--lost`; the dashboard afterwards |
 | Upgrades | New phones whose gateways all run 0.3.0; over 32 keepers in a mixed network; new Java and visiting phones under the upgrade's load |
 | Closing a round | Real aborts, the standby count and expiry in steps, by anybody but their developers |
-| Checks | `fault_check` exempts every voter from the rule of inclusion under any link fault; the simulator's late voter meets no paused gateway |
+| Checks | The simulator's late voter meets no paused gateway |
 | Size | 1,000,000 phones after this round's fixes; large or unusual rosters; the connection limit of `--metrics-listen` |
 | Clients | By anybody but their developers: wrong clocks, expired certificates, IPv6-only phones, `[::]`, URLs with paths, and uploads over cut links. Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
 | Alerts | `TallynetGatewayNotSigning` has no case in `alert_cases.yml`. |
