@@ -20,6 +20,10 @@ None.
 
 `tests/operations/test_diagnosis.py::test_step_of_the_time_of_day_neither_hides_nor_causes_a_stall`.
 
-## Attempts and limits
+## The durations of earlier rounds
 
-The pause that counts as a stall still derives from the decisions' times. A proposer's step forward during a round lengthens it for the next three rounds. `tests/simulation/test_unix_time_steps.py` shows that, and is expected to fail: a step of an hour raises the pause from 60 s to two hours.
+The pause that counts as a stall derived from the decisions' Unix times. A proposer's step of an hour raised it from 60 s to two hours for three rounds, and a step back shortened it.
+Each peer now bounds a round's duration by its own monotonic clock: from the statuses that it has taken before, during and after that round, every 10 s, while it reached a quorum. Within those bounds the decisions' times still apply.
+
+Correcting the time in the decision was rejected: it would not help when two proposers' clocks merely differ. A peer has no bounds for a round from before its start, and uses the decisions' times for it.
+`tests/simulation/test_unix_time_steps.py` covers both directions.

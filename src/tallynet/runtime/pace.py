@@ -1,5 +1,7 @@
 """Observes when the open round advances, so that a status can tell a wait from a stall."""
 
+import math
+from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -23,6 +25,14 @@ class Pause(NamedTuple):
     start_time: float
 
 
+class _Observation(NamedTuple):
+    """Consecutive statuses of a peer that reaches a quorum."""
+
+    position: tuple[int, bool]  # the round after the last final one, and whether it is decided
+    first_time: float
+    last_time: float
+
+
 class PaceMonitor:
     """Its times are of a monotonic clock, so a step of the time of day changes no duration."""
 
@@ -36,6 +46,7 @@ class PaceMonitor:
         self._last_advance_time: float | None = None
         self._target_time: float | None = None
         self._estimator: QuorumEstimator | None = None  # of the confirmations
+        self._observations: deque[_Observation] = deque(maxlen=2 * COMPARED_ROUND_COUNT + 3)
 
     def record_status(self, status: Status, now: float) -> None:
         if status.state != "ready":  # it has not observed the round meanwhile
@@ -45,6 +56,8 @@ class PaceMonitor:
         progress, advance_time = status.progress, self._last_advance_time or now
         if progress.reachable_count is None:  # nor does it know the counts yet
             return
+        if progress.reachable_count >= status.decision_quorum:
+            self._record_position(status, now)
         numbers = (status.last_final_round + 1, status.attempt, progress.vote_count)
         counts = (*numbers, progress.confirmation_count or 0)
         if self.pause is not None and self.pause.counts == counts:
@@ -53,6 +66,25 @@ class PaceMonitor:
                 self._last_vote_time = min(self._last_vote_time, advance_time)
         if self.pause is None or counts >= self.pause.counts or counts[0] < self.pause.counts[0]:
             self.pause = Pause(counts, advance_time)
+
+    def _record_position(self, status: Status, now: float) -> None:
+        position = (status.last_final_round + 1, status.progress.confirmation_count is not None)
+        is_same = bool(self._observations) and self._observations[-1].position == position
+        first_time = self._observations.pop().first_time if is_same else now
+        self._observations.append(_Observation(position, first_time, now))
+
+    def _bound_duration(self, span: RoundSpan) -> float:
+        """Its `seconds` are the difference of two Unix times, which may be of different hosts."""
+        position, minimum = (span.round_number, False), 0.0
+        start_time, end_time = -math.inf, math.inf
+        for item in self._observations:
+            if item.position < position:
+                start_time = item.last_time
+            elif item.position == position:
+                minimum = item.last_time - item.first_time
+            else:
+                end_time = min(end_time, item.first_time)
+        return max(minimum, min(span.seconds, end_time - start_time))
 
     def _record_advance(self, status: Status, now: float) -> None:
         """Only a rise above the round's highest count is an advance: a new height recounts."""
@@ -85,7 +117,8 @@ class PaceMonitor:
             return None if time is None else time + unix_offset
 
         stall_limits = [
-            span.seconds * min(STALL_ROUND_COUNT, STALL_VOTE_COUNT / max(1, span.vote_count))
+            self._bound_duration(span)
+            * min(STALL_ROUND_COUNT, STALL_VOTE_COUNT / max(1, span.vote_count))
             for span in spans
         ]
         return Pace(

@@ -14,6 +14,7 @@ _FINAL_TIME_KEY = Key(Table.CONFIRMATIONS, 2)  # formats 4 to 6 have another row
 
 
 class RoundSpan(NamedTuple):
+    round_number: int
     seconds: float  # from its opening to its decision
     vote_count: int
 
@@ -88,7 +89,7 @@ def list_round_spans(history: History, round_numbers: range) -> list[RoundSpan]:
         decision, final = history.get_final(number)
         if (opened_time := _find_recorded_opened_time(history, number)) is not None:
             seconds = decision.proposed_unix_ms / 1000 - opened_time
-            spans.append(RoundSpan(seconds, len(final.participants)))
+            spans.append(RoundSpan(number, seconds, len(final.participants)))
     return spans
 
 
