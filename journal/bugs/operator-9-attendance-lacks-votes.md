@@ -16,11 +16,14 @@ The proposer answers once each open cell has sent a report of a recovered log wi
 
 The route can answer 503 in those seconds.
 
-## Open
+## Without a quorum
 
-While no quorum is reachable, a new proposer cannot learn a cell's votes, and answers without them. Withholding that answer would also hide which peers are down, which the dashboard needs just then.
-No removal applies without a quorum, but a list from that time could be used later. The reply needs a field for the unknown voters.
+A new proposer then cannot learn a cell's votes. Withholding its answer would also hide which peers are down, which the dashboard needs just then. The first plan was a new message with the unknown voters.
+None is needed: the reply names the unreachable peers, so the requester sees that they leave no quorum. The attendance then has `is_complete` false and no `not_voted`, and `--not-voted` fails with that cause. That also holds for a proposer of 0.3.0.
+
+One case remains, for as long as the heartbeats lag, up to a minute (simulated). The round's first vote is admitted, and its voter, all its holders and the proposer fail before any other peer has heard of it.
+The successor lists that voter, as it would with a quorum after the abort, since no running peer can recover the vote. Making it wait for heartbeats of a quorum failed: inner nodes repeat their children's reports for 30 s.
 
 ## Test
 
-`tests/simulation/test_closing.py::test_attendance_never_lacks_an_acknowledged_vote`, `test_attendance_lacks_no_released_vote_that_can_be_recovered`, and `test_attendance_without_a_quorum_lacks_no_acknowledged_vote`, which is expected to fail.
+`tests/simulation/test_closing.py::test_attendance_never_lacks_an_acknowledged_vote`, `test_attendance_lacks_no_released_vote_that_can_be_recovered`, and `test_attendance_without_a_quorum_lacks_no_acknowledged_vote`; `tests/cli/test_missing_quorum.py::test_list_names_no_peer_as_not_voted_without_a_quorum`.

@@ -44,15 +44,17 @@ def cut_power(simulation, peers):
 
 
 def collect_attendances(simulation):
-    """Return each set of admitted voters that any peer answers in the next 30 s."""
-    replies = []
+    """Return each set of all voters that any peer answers in the next 30 s; None if unknown."""
+    answers = set()
     for _ in range(300):
         for process in simulation.list_processes():
             if process.peer.is_ready:
-                replies.append(process.call_peer(process.peer.requests.fetch_attendance))
+                requests = process.peer.requests
+                if reply := process.call_peer(requests.fetch_attendance):
+                    answers.add(tuple(reply.admitted) if requests.has_all_votes(reply) else None)
                 process.request_flush()
         simulation.scheduler.advance_time(0.1)
-    return {tuple(reply.admitted) for reply in replies if reply}
+    return answers
 
 
 @pytest.mark.parametrize("count", [2, 3])
@@ -256,15 +258,34 @@ def test_attendance_lacks_no_released_vote_that_can_be_recovered():
     assert simulation.chain.epoch.attempt == 2
 
 
-@pytest.mark.xfail(strict=True, reason="operator-9: no quorum can recover the cell's log")
-def test_attendance_without_a_quorum_lacks_no_acknowledged_vote():
-    simulation = start_network(7, FIXED_RATES)
+@pytest.mark.parametrize("is_silent", [False, True])
+@pytest.mark.parametrize(("peer_count", "holders_per_cell"), [(7, 96), (9, 3)])
+def test_attendance_without_a_quorum_lacks_no_acknowledged_vote(
+    peer_count, holders_per_cell, is_silent
+):
+    simulation = start_network(peer_count, FIXED_RATES, holders_per_cell=holders_per_cell)
     proposer, *others = list_proposers(simulation)
     leader = get_status(simulation, proposer).cell_leader
     admit_votes(simulation, voters := others[:2])
-    simulation.stop_peers({proposer, leader, *others[:3]})
+    lost = {proposer, leader, *others[:3]}
+    cut_power(simulation, lost) if is_silent else simulation.stop_peers(lost)
 
-    assert collect_attendances(simulation) <= {tuple(sorted(voters))}
+    answers = collect_attendances(simulation) | collect_attendances(simulation)
+    assert answers - {tuple(sorted(voters))} == {None}
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+@pytest.mark.parametrize("cell_index", range(3))
+def test_attendance_is_unknown_if_the_proposer_is_lost_with_the_only_vote(cell_index, is_silent):
+    simulation = start_network(9, FIXED_RATES, holders_per_cell=3)
+    holders = simulation.chain.epoch.layout.cells[cell_index].holders
+    admit_votes(simulation, holders[:1])
+    lost = {list_proposers(simulation)[0], *holders}
+    lost.add(min(set(range(9)) - lost))
+    cut_power(simulation, lost) if is_silent else simulation.stop_peers(lost)
+    simulation.scheduler.advance_time(60)  # the heartbeats expire
+
+    assert collect_attendances(simulation) == {None}
 
 
 @pytest.mark.parametrize("change", ["removal", "join"])

@@ -29,6 +29,7 @@ from tallynet.cluster.removals import (
     submit_batch,
 )
 from tallynet.cluster.signing import sign_removals, sign_requests
+from tallynet.errors import OperatorError
 from tallynet.formatting import format_count, format_peers
 from tallynet.protocol.genesis import Removal
 from tallynet.runtime.api.bodies import MemberEntry
@@ -271,7 +272,13 @@ def list_members(
         >= absent_round_count
     ]
     if omits_voters:
-        cohorts = client.get_attendance(ATTENDANCE_TIMEOUT_SECONDS).cohorts.values()
+        attendance = client.get_attendance(ATTENDANCE_TIMEOUT_SECONDS)
+        if not attendance.is_complete:
+            raise OperatorError(
+                f"the votes of round {attendance.round} are unknown, because the proposer reaches "
+                "no quorum of the always-on peers. Start those that `tallynet cluster status` names"
+            )
+        cohorts = attendance.cohorts.values()
         absent = {index for item in cohorts for index in (*item.not_voted, *item.unreachable)}
         absent.difference_update(*(item.unreachable_voters for item in cohorts))
         members = [member for member in members if member.index in absent]

@@ -201,6 +201,13 @@ class ClientRequests:
             return reply
         return replace(reply, is_voting=True, admitted=participants)
 
+    def has_all_votes(self, reply: AttendanceReply) -> bool:
+        """Without a quorum, the proposer may reach no holder of an acknowledged vote."""
+        epoch = self._history.epoch
+        quorum = epoch.registry.compute_decision_quorum(epoch.settings)
+        is_decided = self._finality.unconfirmed_participants is not None
+        return is_decided or len(epoch.registry.acceptors - reply.unreachable) >= quorum
+
     def fetch_versions(self, now: float) -> VersionsReply | None:
         """Return which releases the acceptors run, or None while the proposer is polling them."""
         self._clock.advance_time(now)

@@ -1,6 +1,7 @@
 """Answers `AttendanceRequest`, once this peer knows the votes that the cells have admitted.
 
 An operator removes the peers that the answer lacks, so no answer is better than an early one.
+One whose `unreachable` leaves no quorum can lack votes; see `ClientRequests.has_all_votes`.
 """
 
 import math
@@ -44,9 +45,9 @@ class AttendanceResponder:
         if not self._has_all_reports() or (recoverable is None and view.is_quorum_reachable):
             return  # the sender repeats its request
         admitted = view.admitted | (recoverable or NO_PEERS)
-        unreachable = (
-            view.unreachable if view.is_voting else self._heartbeats.find_unreachable_peers()
-        )
+        unreachable = view.unreachable
+        if view.is_quorum_reachable and not view.is_voting:
+            unreachable = self._heartbeats.find_unreachable_peers()
         reply = AttendanceReply(request.height, view.is_voting, admitted, unreachable)
         self._outbox.send_message(sender, reply)
 

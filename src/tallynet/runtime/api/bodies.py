@@ -181,6 +181,7 @@ class Attendance(Struct, frozen=True):
     attempt: int
     is_voting: bool
     cohorts: dict[str, CohortAttendance]
+    is_complete: bool = True  # otherwise any peer may have a vote, and `not_voted` is empty
 
 
 class ErrorDetail(Struct):

@@ -93,11 +93,12 @@ class FleetRoutes:
         status = self._driver.get_status()
         unconfirmed = self._requests.find_unconfirmed_peers()
         excused = reply.admitted | reply.unreachable | self._peer.registry.non_voting
+        is_complete = self._requests.has_all_votes(reply)
         cohorts = {
             name: CohortAttendance(
                 registered_count=len(indices),
                 vote_count=len(indices & reply.admitted),
-                not_voted=(indices - excused).build_array().tolist(),
+                not_voted=(indices - excused).build_array().tolist() if is_complete else [],
                 unreachable=list(indices & reply.unreachable),
                 unreachable_voters=list(indices & reply.unreachable & reply.admitted),
                 not_confirmed=(indices & unconfirmed).build_array().tolist(),
@@ -106,7 +107,7 @@ class FleetRoutes:
         }
         round_number = status.last_final_round + 1
         return build_json_response(
-            Attendance(round_number, status.attempt, reply.is_voting, cohorts)
+            Attendance(round_number, status.attempt, reply.is_voting, cohorts, is_complete)
         )
 
     async def get_versions(self, request: Request) -> Response:
