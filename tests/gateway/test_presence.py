@@ -1,10 +1,15 @@
 """For how long a presence, or an upload in progress, keeps a round waiting for its phone."""
 
 import pytest
+from msgspec.structs import replace
 
 from tallynet.protocol.roles.gateway.presence import UPLOAD_NOTICE_ROUTE, PhonePresence
+from tallynet.protocol.roles.gateway.routes import ROUTES
+from tallynet.voter_protocol.bodies import decode_body, encode_body
 from tallynet.voter_protocol.statements import NO_DIGEST, Presence
 from tests.gateway.simulated import NETWORK_ID, Fleet
+from tests.simulation.support import admit_votes, submit_votes
+from tests.simulation.support import start_fleet as start_running_fleet
 
 GATEWAY = 2
 
@@ -21,8 +26,13 @@ def send_presence(fleet, phone, voted_round=0):
     assert fleet.send_request(phone, GATEWAY, request).code == "200"
 
 
-def send_upload_notice(fleet, phone):
+def mark_as_running(request):
+    return request._replace(body=encode_body(replace(decode_body(request.body), running=b"")))
+
+
+def send_upload_notice(fleet, phone, is_running=False):
     request = fleet.build_vote(phone, 1)
+    request = mark_as_running(request) if is_running else request
     fleet.start_request(
         GATEWAY, request._replace(route=UPLOAD_NOTICE_ROUTE, body=request.body[:-3])
     )
@@ -96,8 +106,11 @@ def test_phones_without_an_open_vote_cause_no_scan_each(monkeypatch):
     assert len(scans) < 5
 
 
-@pytest.mark.xfail(strict=True, reason="clients-4: a gateway reports only its own running phones")
-def test_round_waits_for_an_upload_at_another_gateway_than_that_of_the_presence():
+@pytest.mark.parametrize("is_in_parts", [False, True])
+@pytest.mark.parametrize("keeps_presence", [False, True])
+def test_round_waits_for_an_upload_at_another_gateway_than_that_of_the_presence(
+    keeps_presence, is_in_parts
+):
     fleet = start_fleet()
     phone, *others = fleet.phones
     presence = phone.build_signed_request(
@@ -106,9 +119,37 @@ def test_round_waits_for_an_upload_at_another_gateway_than_that_of_the_presence(
     fleet.send_request(phone, GATEWAY + 1, presence)
     fleet.submit_votes(others, 1)
     for step in range(10):
-        fleet.send_request(phone, GATEWAY + 1, presence)
-        if step >= 6:
-            send_upload_notice(fleet, phone)
+        if keeps_presence or step < 6:
+            fleet.send_request(phone, GATEWAY + 1, presence)
+        if step >= 6 and is_in_parts:
+            part = fleet.build_vote(phone, 1, start=step - 6, stop=step - 5)
+            assert fleet.send_request(phone, GATEWAY, mark_as_running(part)).code == "202"
+        elif step >= 6:
+            send_upload_notice(fleet, phone, is_running=True)
         fleet.advance_time(4)
 
     assert fleet.simulation.last_final_round == 0
+
+
+def test_round_waits_for_no_upload_of_a_phone_that_only_visits():
+    fleet = start_fleet()
+    phone, *others = fleet.phones
+    submit_votes(fleet.simulation, fleet.servers)
+    send_upload_notice(fleet, phone)
+    fleet.submit_votes(others, 1)
+
+    fleet.simulation.wait_for_round(1, 4)
+
+
+def test_running_phone_marks_its_vote(monkeypatch):
+    bodies, handle_vote = [], ROUTES["PUT /v1/vote"]
+
+    def record_body(routes, request):
+        bodies.append(request.body)
+        handle_vote(routes, request)
+
+    monkeypatch.setitem(ROUTES, "PUT /v1/vote", record_body)
+    simulation, _, phones = start_running_fleet(3, 1)
+    admit_votes(simulation, phones)
+
+    assert {body.running for body in bodies} == {b""}

@@ -199,6 +199,7 @@ class RunningPhone:
             self._platform,
             self._has_task,
             ticket,
+            is_running=True,
         )
 
     def _has_task(self, file: TaskFile) -> bool:

@@ -66,6 +66,7 @@ class Session:
     platform: Platform
     has_task: Callable[[TaskFile], bool] = lambda _: False
     ticket: bytes = b""  # it lets the phone read before it is registered
+    is_running: bool = False  # whether the phone keeps a presence
 
     def save_state(self) -> None:
         self.platform.write_state(self.state)

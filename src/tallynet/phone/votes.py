@@ -79,7 +79,10 @@ class VoteUploader:
         start, stop = 0, 0 if self._is_retry and len(payload) > part_size else part_size
         while True:
             part = Body(
-                signed=signed, transfer=replace(transfer, offset=start), payload=payload[start:stop]
+                signed=signed,
+                running=b"" if self._session.is_running else None,
+                transfer=replace(transfer, offset=start),
+                payload=payload[start:stop],
             )
             status, answer = await self._session.send_request(
                 url, "vote", part, {"attempt": attempt}

@@ -37,6 +37,7 @@ _SECTIONS = {
     9: "settings",
     10: "held_hash",
     11: "repeat",
+    12: "running",
     4: "transfer",
     5: "payload",
 }
@@ -110,6 +111,7 @@ class Body(Struct, frozen=True, kw_only=True):
     settings: bytes | None = None  # JSON
     held_hash: bytes | None = None  # the server's `decision_hash` of the request's round `after`
     repeat: bytes | None = None  # empty; the server lacks the request's list, and sends others
+    running: bytes | None = None  # empty; the phone of this vote keeps a presence at some server
     transfer: Transfer | None = None
     payload: bytes | None = None
 

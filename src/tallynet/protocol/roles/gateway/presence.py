@@ -15,7 +15,7 @@ from tallynet.protocol.roles.gateway.answers import RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
 from tallynet.protocol.roles.gateway.proposer_reports import ProposerReporter
 from tallynet.protocol.versions import VERSION_8
-from tallynet.voter_protocol.bodies import Status, decode_body, require_section
+from tallynet.voter_protocol.bodies import Body, Status, decode_body, require_section
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import Presence, Vote
 
@@ -83,18 +83,19 @@ class PhonePresence:
     def handle_upload_notice(self, prefix: bytes) -> None:
         """An invalid vote is refused once its request is complete."""
         with contextlib.suppress(FormatError, RefusalError):
-            signed = require_section(decode_body(prefix, is_interrupted=True).signed, "signed")
-            vote = Vote.decode_record(signed.statement)
-            if vote.voter in self._phones and vote.round_number == self._history.epoch.round_number:
-                self.record_upload(self._view.verify_request(signed, Vote).voter)
+            body = decode_body(prefix, is_interrupted=True)
+            signed = require_section(body.signed, "signed")
+            if self._is_running(Vote.decode_record(signed.statement), body):
+                self.record_upload(self._view.verify_request(signed, Vote), body)
 
-    def record_upload(self, voter: int) -> None:
-        """A vote of `voter` is arriving. On a thin link, that delays its presence requests."""
-        if (phone := self._phones.get(voter)) is None:
+    def record_upload(self, vote: Vote, body: Body) -> None:
+        """`vote` is arriving. On a thin link, that delays the presence requests of its phone."""
+        if not self._is_running(vote, body):
             return
         now = self._clock.now
         expiry = now + self._timing.outage_timeout_seconds
-        self._phones[voter] = phone._replace(expiry=expiry, upload_expiry=expiry)
+        phone = self._phones.get(vote.voter) or _Phone(vote.round_number - 1, expiry)
+        self._phones[vote.voter] = phone._replace(expiry=expiry, upload_expiry=expiry)
         self._scan_time = min(self._scan_time, now + REPORT_INTERVAL_SECONDS)
         self._clock.schedule_check(self._scan_time)
 
@@ -124,6 +125,11 @@ class PhonePresence:
         self._reporter.report_phones(phones, *intervals, is_required)
         if has_version_8:
             self._upload_reporter.report_phones(self._uploading, *intervals)
+
+    def _is_running(self, vote: Vote, body: Body) -> bool:
+        """A failover or a load balancer can bring a phone's presence to another server."""
+        is_open = vote.round_number == self._history.epoch.round_number
+        return is_open and (body.running is not None or vote.voter in self._phones)
 
     def _check_isolation(self) -> None:
         """No proposer would hear of the lease. The heartbeats can take a minute to show that."""

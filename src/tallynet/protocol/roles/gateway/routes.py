@@ -316,7 +316,7 @@ class Routes:
             codec = self._get_codec(vote, transfer.base_round)  # it fails at the first part
             data = self._uploads.add_part(vote.voter, transfer, part, self._clock.now)
             if isinstance(data, Transfer):
-                self._presence.record_upload(vote.voter)
+                self._presence.record_upload(vote, request.body)
                 self._send_body(request, 202, transfer=data)
                 return
             payload = Payload(codec, data)
