@@ -96,7 +96,8 @@ class SnapshotReader:
             self._attendance = attendance = self._client.get_attendance()
         except ClientError:
             self._attendance = None
-        else:
+            return
+        if attendance.is_complete:
             self._non_voting_cohorts = frozenset(
                 name
                 for name, cohort in attendance.cohorts.items()
