@@ -15,11 +15,16 @@ from pathlib import Path
 from benchmarks.fault_check.scenarios import SCENARIOS
 from benchmarks.harness.processes import COMMAND_PREFIX
 
+RECOVERIES = "recoveries"  # a module with its own checks
+NAMES = (*SCENARIOS, RECOVERIES)
+
 
 def run_scenario(name: str, seed: int, options: argparse.Namespace) -> dict:
     directory = options.directory / f"{seed}-{name}"
-    arguments = name, directory, "--seed", seed, "--seconds", options.seconds
-    command = *COMMAND_PREFIX, sys.executable, "-m", f"{__package__}.run", *map(str, arguments)
+    module, arguments = "run", (name, directory, "--seed", seed, "--seconds", options.seconds)
+    if name == RECOVERIES:
+        module, arguments = name, (directory, "--seed", seed)
+    command = *COMMAND_PREFIX, sys.executable, "-m", f"{__package__}.{module}", *map(str, arguments)
     with (log_path := directory.with_suffix(".log")).open("w") as log:
         subprocess.run(command, stdout=log, stderr=log, check=False)
     try:
@@ -34,8 +39,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog=f"python -m {__package__}", description=__doc__)
     add = parser.add_argument
     add("directory", type=Path, metavar="DIRECTORY")
-    add("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="NAME",
-        help=f"default: all of {', '.join(SCENARIOS)}")  # fmt: skip
+    add("--scenarios", nargs="+", choices=NAMES, default=NAMES, metavar="NAME",
+        help=f"default: all of {', '.join(NAMES)}")  # fmt: skip
     add("--first-seed", type=int, default=1)
     add("--repeat", type=int, default=1, help="runs of each scenario")
     add("--seconds", type=float, default=240, help="of faults in each run")

@@ -44,6 +44,7 @@ class Decision:
     expired: set[int]
     stored_sum_count: int
     lost_rounds: list[int]
+    rotation_count: int
 
 
 @dataclass
@@ -93,6 +94,7 @@ class Chain:
             _decode_peers(expired),
             len(fields["stored"]),
             fields["lost_rounds"],
+            sum(order[1] == "rotate" for order in fields["key_orders"]),
         )
         self.decisions.append(decision)
         if outcome is Outcome.FINAL:

@@ -4,6 +4,7 @@ import asyncio
 import csv
 import hashlib
 import itertools
+import shutil
 import signal
 from collections.abc import Callable, Coroutine
 from pathlib import Path
@@ -11,11 +12,12 @@ from pathlib import Path
 import aiohttp
 
 from benchmarks.fault_check.fleet import NEXT_RELEASE, RETAINED_ROUND_COUNTS, Fleet
+from benchmarks.fault_check.java_phones import JavaPhone, compile_classes
 from benchmarks.fault_check.phones import Phone
+from benchmarks.fault_check.voter_protocol import read_ticket_voter
 from benchmarks.harness.cluster import get_peer_directory
 
 MEAN_INTERVAL_SECONDS = 2
-TICKET_VOTER_FIELD = slice(40, 44)
 
 
 class Operator:
@@ -33,6 +35,7 @@ class Operator:
         self._removals: dict[int, Path] = {}
         self._tasks: list[tuple[Path, int, int]] = []
         self.phones: list[int] = []
+        self.java_phones: list[int] = []
         self.is_stopping = False
 
     async def run_changes(self) -> None:
@@ -102,7 +105,46 @@ class Operator:
             await self._remove_peer(self._random.choice(servers))
         elif self._spare_servers:
             async with fleet.hold_peers([self._spare_servers.pop(0)]) as peers:
+                for peer in peers:
+                    await self._renew_certificate(peer)
                 await fleet.start_peers(peers)
+
+    async def rotate_key(self) -> None:
+        """It would void pending joins and removals. Afterwards, the old key must remove nobody."""
+        fleet, directory = self._fleet, self._directory
+        joined = fleet.chain.registered.union(
+            *(d.joined | d.registered for d in fleet.chain.decisions)
+        )
+        voters = {*fleet.started_peers, *self.phones, *self.java_phones}
+        if self._list_pending_removals() or not voters <= joined:
+            return
+        old_directory = fleet.directory / f"operator-{next(self._serials)}"
+        shutil.copytree(directory, old_directory, ignore=shutil.ignore_patterns("peers"))
+        path = old_directory.with_suffix(".json")
+        if not await fleet.run_command("keys", "rotate", directory, "--output", path):
+            return
+        options = path, "--timeout", 10
+        while not await fleet.run_command("keys", "submit", self._select_server(), *options):
+            if "network has applied" in fleet.last_output:  # it fails for a withdrawn order too
+                break
+            await asyncio.sleep(1)
+        peer = self._random.choice(fleet.list_servers())
+        if await fleet.run_command("membership", "revoke", old_directory, peer, "--output", path):
+            await fleet.run_command("membership", "submit", self._select_server(), *options)
+
+    async def start_java_phones(self) -> None:
+        async def issue_ticket(public_key: str) -> bytes:
+            while not (ticket := await self._sign_ticket(public_key)):
+                await asyncio.sleep(1)
+            self.java_phones.append(read_ticket_voter(ticket))
+            self._fleet.recorder.add_event("new_phone", voter=self.java_phones[-1])
+            return ticket
+
+        await compile_classes(self._fleet)
+        for index in range(self._fleet.scenario.java_phone_count):
+            phone = JavaPhone(self._fleet, index, issue_ticket)
+            self._start_task(phone.run_processes())
+            await phone.has_ticket.wait()
 
     async def import_phones(self, count: int = 2) -> None:
         """Repeat the command until it succeeds."""
@@ -118,17 +160,28 @@ class Operator:
             self._start_phone(phone, voters[phone.public_key])
 
     async def issue_ticket(self) -> None:
-        phone, path = Phone(self._fleet, self._sessions), self._fleet.directory / "ticket.bin"
-        arguments = self._directory, phone.public_key, "--output", path
-        if await self._fleet.run_command("gateway", "ticket", *arguments):
-            ticket = path.read_bytes()
-            self._start_phone(phone, int.from_bytes(ticket[TICKET_VOTER_FIELD]), ticket)
+        phone = Phone(self._fleet, self._sessions)
+        if ticket := await self._sign_ticket(phone.public_key):
+            self._start_phone(phone, read_ticket_voter(ticket), ticket)
 
     async def remove_phone(self) -> None:
         if self._list_pending_removals():
             await self._submit_removals()
         elif phones := sorted(self._fleet.chain.registered.intersection(self.phones)):
             await self._remove_peer(self._random.choice(phones))
+
+    async def _sign_ticket(self, public_key: str) -> bytes | None:
+        path = self._fleet.directory / "ticket.bin"
+        arguments = self._directory, public_key, "--output", path
+        is_signed = await self._fleet.run_command("gateway", "ticket", *arguments)
+        return path.read_bytes() if is_signed else None
+
+    async def _renew_certificate(self, peer: int) -> None:
+        """A rotation may have voided the one that the spare server has."""
+        fleet, path = self._fleet, self._fleet.directory / "certificate.json"
+        request = (peer_path := fleet.volumes[peer].path) / "request.json"
+        await fleet.run_command("membership", "sign", self._directory, request, "--output", path)
+        await fleet.run_command("membership", "install", peer_path, path)
 
     async def _restart_with_next_release(self) -> None:
         fleet = self._fleet

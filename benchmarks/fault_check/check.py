@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 from benchmarks.fault_check.chain import Outcome
-from benchmarks.fault_check.checks import changes, inclusion, phones, service
+from benchmarks.fault_check.checks import aborts, changes, inclusion, java_phones, phones, service
 from benchmarks.fault_check.history import FleetHistory, load_history
 from benchmarks.harness.check import collect_violations, print_violations
 from benchmarks.harness.checks import availability, safety, votes
@@ -25,11 +25,25 @@ CHECKS = (
     votes.check_refusals,
     availability.check_processes,
     *phones.CHECKS,
+    *java_phones.CHECKS,
     *inclusion.CHECKS,
+    *aborts.CHECKS,
     *changes.CHECKS,
     *service.CHECKS,
 )
-FAULT_KINDS = ("down", "paused", "cut_off", "muted", "disk_full", "power_loss", "wipe", "rollback")
+FAULT_KINDS = (
+    "down",
+    "paused",
+    "cut_off",
+    "muted",
+    "disk_full",
+    "power_loss",
+    "wipe",
+    "rollback",
+    "partial_link",
+    "packet_loss",
+    "move",
+)
 NEAR_SECONDS = 3  # a decision is near a fault if it is proposed during it, or this close to it
 
 
@@ -42,6 +56,15 @@ def count_events(history: FleetHistory) -> Counter[str]:
     counts["final_rounds"] = len(history.records)
     counts["acknowledgements"] = len(history.select_replies("vote"))
     counts["timely_votes"] = len({(v.round, v.peer) for v in inclusion.list_timely_votes(history)})
+    acknowledged = {
+        vote[:2]
+        for vote in aborts.list_acknowledgements(history)
+        if vote.time < max(history.list_abort_times(vote.round), default=0)
+    }
+    counts["votes_before_aborts"] = len(acknowledged)
+    counts["omitted_votes"] = len(aborts.list_omitted_votes(history))
+    counts["java_visits"] = sum(event["call"] == "outcome" for event in history.events["java"])
+    counts["clock_steps"] = len(history.events["clock"])
     counts["tally_reads"] = len(history.select_replies("tally"))
     counts["storage_errors"] = len(
         {s.peer for s in history.select_replies("status") if s.body["storage_error"]}
@@ -50,6 +73,7 @@ def count_events(history: FleetHistory) -> Counter[str]:
     counts.update(f"episode_{event['action']}" for event in history.events["injection"])
     for event in history.events["phone"]:
         counts["certificates"] += "certificate" in event
+        counts["vote_parts"] += "offset" in event
         counts["phone_refusals_for_load"] += event.get("code") in ("overloaded", "rate_limited")
     for decision in chain.decisions:
         time = decision.proposed_time
@@ -59,6 +83,7 @@ def count_events(history: FleetHistory) -> Counter[str]:
             "checkpoints": decision.outcome is Outcome.CHECKPOINT,
             "stored_sums": decision.stored_sum_count,
             "joins": bool(decision.joined - decision.registered),
+            "key_rotations": decision.rotation_count,
             "removals": len(decision.removed),
             "expiries": len(decision.expired),
         }.items():

@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import itertools
 import math
+import re
 import shutil
 from collections.abc import AsyncIterator, Collection, Iterable
 
+from benchmarks.fault_check.clocks import OFFSET_DAYS
 from benchmarks.fault_check.fleet import Fleet
 from benchmarks.fault_check.scenarios import DISK_FAULTS
 from benchmarks.fault_check.volumes import run_program
+from benchmarks.harness.workload import compute_acceptor_quorum
 
 PROGRESS_TIMEOUT_SECONDS = 150
 REPAIR_TIMEOUT_SECONDS = 200
@@ -55,7 +58,7 @@ class FaultSchedule:
         """Each kind of fault begins an episode in turn, in a random order."""
         random, end_time = self._random, self._recorder.get_time() + seconds
         names = random.sample(self._scenario.faults, len(self._scenario.faults))
-        others = [name for name in names if name not in DISK_FAULTS]
+        others = [name for name in names if name not in (*DISK_FAULTS, "move")]
         for name in itertools.cycle(names):
             if self._recorder.get_time() > end_time:
                 return
@@ -63,6 +66,12 @@ class FaultSchedule:
                 if name in DISK_FAULTS:
                     peers = await self._lose_disks(name)
                     group.create_task(self._restart_held_peers(*peers))
+                elif name == "move":
+                    await self._move_acceptors()
+                    recovery = self._recover_network()
+                    group.create_task(
+                        self._fleet.require_completion("recovery", recovery, REPAIR_TIMEOUT_SECONDS)
+                    )
                 else:
                     await self._wait_for_trigger()
                     group.create_task(self._inject_fault(name, 0))
@@ -116,6 +125,14 @@ class FaultSchedule:
                 await self._partition_peers(self._sample(0.5), is_one_way="one_way" in name)
             case "isolate_roles":
                 await self._partition_peers(self._select_roles(), random.random() < 0.3)
+            case "partial_links":
+                await self._cut_pairs(random.choice([self._sample(0.3), self._select_roles()]))
+            case "packet_loss":
+                await self._drop_packets(self._sample(), random.choice([0.02, 0.1, 0.3]))
+            case "clock_step":
+                for peer in random.choice([self._sample(), self._select_roles()]):
+                    fleet.clocks[peer].set_offset(day_count := random.choice(OFFSET_DAYS))
+                    self._recorder.add_event("clock", peer=peer, offset_days=day_count)
             case _:
                 raise ValueError(f"the scenario has the unknown fault {name}")
 
@@ -175,7 +192,7 @@ class FaultSchedule:
             await asyncio.gather(*(asyncio.to_thread(v.release_free_space) for v in volumes))
 
     async def _partition_peers(self, peers: Collection[int], is_one_way: bool) -> None:
-        """Mark the peers only if they have at most half of the acceptors, and so no quorum."""
+        """`peers` count as cut off or muted only if they have at most half of the acceptors."""
         async with self._link_lock:
             acceptors, addresses = self._fleet.chain.acceptors, self._scenario.phone_addresses
             side = {*peers, *self._random.sample(addresses, len(addresses) // 4)}
@@ -185,11 +202,38 @@ class FaultSchedule:
             else:
                 self._cut_side = side
                 self._apply_partition()
-            async with self._mark_fault("muted" if is_one_way else "cut_off", minority):
+            sides = side, self._fleet.volumes.keys() - side
+            quorum = compute_acceptor_quorum(len(acceptors))
+            without_quorum = set().union(*(s for s in sides if len(s & acceptors) < quorum))
+            async with (
+                self._mark_fault("muted" if is_one_way else "cut_off", minority),
+                self._mark_fault("without_quorum", without_quorum),
+                self._mark_fault("partial_link", peers if is_one_way else []),
+            ):
                 await self._sleep_for_fault()
             self._fleet.network.set_one_way_partitions([])
             self._cut_side = set()
             self._apply_partition()
+
+    async def _cut_pairs(self, peers: Collection[int]) -> None:
+        """Each of `peers` loses its links to some others, in one direction or in both."""
+        async with self._link_lock:
+            pairs, random = set[tuple[int, int]](), self._random
+            for pair in ((p, other) for p in peers for other in self._sample() if other != p):
+                pairs.update(random.choice([[pair], [pair[::-1]], [pair, pair[::-1]]]))
+            self._fleet.network.set_blocked_pairs(pairs)
+            async with self._mark_fault("partial_link", set().union(*pairs)):
+                await self._sleep_for_fault(random.uniform(5, 45))
+            self._fleet.network.set_blocked_pairs([])
+
+    async def _drop_packets(self, peers: Collection[int], loss_rate: float) -> None:
+        """The phones of one address lose packets too."""
+        async with self._link_lock:
+            links = *peers, self._random.choice(self._scenario.phone_addresses)
+            self._fleet.network.set_loss_rate(links, loss_rate)
+            async with self._mark_fault("packet_loss", peers):
+                await self._sleep_for_fault(self._random.uniform(5, 25))
+            self._fleet.network.set_loss_rate(links, 0)
 
     def _apply_partition(self) -> None:
         links = range(self._scenario.phone_addresses.stop)
@@ -240,15 +284,12 @@ class FaultSchedule:
         return peers, stack
 
     def _select_disks(self, name: str) -> list[int]:
-        """One cell survives the loss of 30% of its servers. Otherwise, only one disk is certain."""
         fleet, random, scenario = self._fleet, self._random, self._scenario
         servers = fleet.list_servers()
         if name == "rollback":
             return [random.choice([p for p in servers if fleet.volumes[p].has_snapshot] or servers)]
-        has_one_cell = scenario.holders_per_cell >= scenario.peer_count
-        peers = random.sample(
-            servers, random.randint(1, 3 * len(servers) // 10 * has_one_cell or 1)
-        )
+        count = random.randint(1, scenario.count_tolerated_losses(len(servers)))
+        peers = random.sample(servers, count)
         phones = scenario.running_phones if name == "wipe" else []
         return peers + random.sample(phones, min(1, len(phones)))
 
@@ -256,3 +297,27 @@ class FaultSchedule:
         async with stack:
             await self._sleep_for_fault(self._random.uniform(0, 3))
             await self._fleet.start_peers(peers)
+
+    async def _move_acceptors(self) -> None:
+        """Each runs on a complete copy of its state, so the recovery must lose nothing."""
+        fleet = self._fleet
+        await self._wait_for_trigger()
+        async with fleet.maintenance_lock, fleet.hold_peers(fleet.list_acceptors()) as peers:
+            self._recorder.add_event("injection", action="move")
+            await fleet.stop_peers(peers)
+            for state in (fleet.volumes[peer].path / "state" for peer in peers):
+                await run_program("cp", "-r", state, copy := state.with_name("copy"))
+                shutil.rmtree(state)
+                await run_program("sync", "--file-system", copy.rename(state))
+            fleet.mark_event("move", peers)
+            await fleet.start_peers(peers)
+
+    async def _recover_network(self) -> None:
+        """Repeat the command through one server, with the round that it has last named."""
+        fleet, options = self._fleet, ()
+        path = fleet.volumes[self._random.choice(fleet.list_servers())].path
+        arguments = "cluster", "recover", fleet.cluster_directory, path, "--timeout", 20
+        while not await fleet.run_command(*arguments, *options):
+            if match := re.search(r"--after-round\s+(\d+)", fleet.last_output):
+                options = "--after-round", match[1]
+            await asyncio.sleep(1)

@@ -17,6 +17,7 @@ from pathlib import Path
 from random import Random
 
 from benchmarks.fault_check.chain import Chain
+from benchmarks.fault_check.clocks import Clock
 from benchmarks.fault_check.scenarios import Scenario
 from benchmarks.fault_check.tasks import Task
 from benchmarks.fault_check.volumes import HOST_RECORD_DIRECTORY, Volume
@@ -108,6 +109,7 @@ class Fleet:
         self.genesis = (self.cluster_directory / "genesis.msgpack").read_bytes()
         self.chain = Chain.from_genesis(self.genesis)
         self.volumes = {peer: Volume(entry.directory) for peer, entry in processes.entries.items()}
+        self.clocks = {peer: Clock(directory / f"clock-{peer}") for peer in self.volumes}
         self.started_peers: set[int] = set()
         self.statuses: dict[int, dict] = {}  # with the `request_time`
         self.last_final_round = 0
@@ -121,6 +123,7 @@ class Fleet:
         self.command_count = 0
         self.is_calm = False  # the faults have ended, and no phone is absent for long
         self.maintenance_lock = asyncio.Lock()  # no disk is lost while the operator restarts a peer
+        self.last_output = ""  # of a command
         self._held_peers: set[int] = set()
         self._peer_command_prefix = peer_command_prefix
         for peer in processes.peers:
@@ -131,7 +134,8 @@ class Fleet:
 
     def set_release(self, peer: int, command: Sequence[object]) -> None:
         arguments = "peer", "run", self.volumes[peer].path
-        self.processes.peers[peer].command = [*self._peer_command_prefix, *command, *arguments]
+        prefix = self.clocks[peer].build_command_prefix() + list(self._peer_command_prefix)
+        self.processes.peers[peer].command = [*prefix, *command, *arguments]
 
     def list_members(self) -> list[int]:
         """Return the registered peers that have a process, and the running phones that expired."""
@@ -164,7 +168,10 @@ class Fleet:
         request_time = self.recorder.get_time()
         if (reply := await self.client.send_request(peer, "status")).status != 200:
             return None
-        self.statuses[peer] = status = json.loads(reply.content) | {"request_time": request_time}
+        status = json.loads(reply.content) | {"request_time": request_time}
+        if status["cell_leader"] != self.statuses.get(peer, {}).get("cell_leader"):
+            self.recorder.add_event("leader", peer=peer, leader=status["cell_leader"])
+        self.statuses[peer] = status
         self.last_final_round = max(self.last_final_round, status["last_final_round"])
         return status
 
@@ -233,12 +240,13 @@ class Fleet:
                 process.kill()
             await process.communicate()
             raise
+        self.last_output = output.decode()[-2_000:]
         self.recorder.add_event(
             "command",
             name=" ".join(map(str, arguments[:2])),
             start_time=start_time,
             status=process.returncode,
-            output=output.decode()[-2_000:],
+            output=self.last_output,
             **fields,
         )
         return process.returncode == 0

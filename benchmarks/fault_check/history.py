@@ -8,7 +8,8 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.fault_check.chain import Chain
+from benchmarks.fault_check.chain import Chain, Outcome
+from benchmarks.fault_check.clocks import remove_offset
 from benchmarks.fault_check.scenarios import Scenario
 from benchmarks.fault_check.tasks import Task
 from benchmarks.harness.history import Event, Exchange, History, Run, read_history_files
@@ -22,7 +23,25 @@ class FleetHistory(History):
         chain = Chain.from_genesis(genesis)
         for decision in decisions:
             chain.add_decision(decision)
+        for decision in chain.decisions:
+            decision.proposed_time = self.correct_time(decision.proposed_time)
         return chain
+
+    def correct_time(self, peer_time: float) -> float:
+        return remove_offset(peer_time, self.events["run"][0]["time"])
+
+    def get_quorum_time(self, round_number: int) -> float:
+        """Without a record, it is the time of the decision."""
+        time = self.records.get(round_number, {}).get("quorum_time")
+        return self.correct_time(time or self.chain.finals[round_number].proposed_time)
+
+    def list_abort_times(self, round_number: int) -> list[float]:
+        decisions = [d for d in self.chain.decisions if d.round_number == round_number]
+        return [d.proposed_time for d in decisions if d.outcome is Outcome.ABORT]
+
+    def get_servers(self, round_number: int) -> set[int]:
+        decisions = [d for d in self.chain.decisions if d.round_number == round_number]
+        return {peer for d in decisions for peer in d.acceptors if self.scenario.is_server(peer)}
 
     @cached_property
     def scenario(self) -> Scenario:
@@ -56,11 +75,12 @@ class FleetHistory(History):
     def submissions(self) -> dict[tuple[int, int], list[Exchange]]:
         """They include the phones' votes. After a 503, such a vote may still take effect."""
         submissions = defaultdict(list, super().submissions)
-        for event in self.select_phone_requests("vote"):
-            if not 400 <= event["status"] < 500:
-                vote = Exchange(event["voter"], "vote", event["round"], event["request_time"])
-                vote.variant, vote.digest = event["variant"], event["digest"]
-                submissions[vote.round, vote.peer].append(vote)
+        requests = [e for e in self.select_phone_requests("vote") if not 400 <= e["status"] < 500]
+        for event in requests + [e for e in self.events["java"] if e["call"] == "vote"]:
+            time = event.get("request_time", event["time"])
+            vote = Exchange(event["voter"], "vote", event["round"], time)
+            vote.variant, vote.digest = event["variant"], event["digest"]
+            submissions[vote.round, vote.peer].append(vote)
         return dict(submissions)
 
     @cached_property

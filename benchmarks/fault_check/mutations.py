@@ -7,10 +7,11 @@ settings order and switched its task. The exit status is 1 if a mutation is not 
 import argparse
 import sys
 from collections.abc import Callable
-from dataclasses import fields
+from dataclasses import fields, replace
+from datetime import UTC, datetime
 from pathlib import Path
 
-from benchmarks.fault_check.chain import Order
+from benchmarks.fault_check.chain import Order, Outcome
 from benchmarks.fault_check.check import CHECKS
 from benchmarks.fault_check.checks.inclusion import list_timely_votes
 from benchmarks.fault_check.history import FleetHistory, load_history
@@ -98,7 +99,8 @@ def delay_verdict(history: FleetHistory) -> None:
 
 
 def report_restored_disk(history: FleetHistory) -> None:
-    entry = {"event": "database_restored", "time": "2000-01-01T00:00:00Z"}
+    start_time = datetime.fromtimestamp(history.events["run"][0]["time"], UTC)
+    entry = {"event": "database_restored", "time": start_time.isoformat()}
     history.events["disk_loss_report"].append({"peer": 0, "entry": entry})
 
 
@@ -110,6 +112,19 @@ def expire_participant(history: FleetHistory) -> None:
 def omit_running_voter(history: FleetHistory) -> None:
     vote = list_timely_votes(history)[0]
     history.records[vote.round]["participants"].remove(vote.peer)
+
+
+def omit_acknowledged_vote(history: FleetHistory) -> None:
+    """No server has a fault, and the round has an abort."""
+    history.faults.clear()
+    final = history.chain.finals[ROUND]
+    final.participants.remove(find_acknowledgement(history).peer)
+    history.chain.decisions.append(replace(final, outcome=Outcome.ABORT))
+
+
+def add_java_call(history: FleetHistory, call: str, **changes: object) -> None:
+    event = next(event for event in history.events["java"] if event["call"] == call)
+    history.events["java"].append(event | changes)
 
 
 def expect_overload(history: FleetHistory) -> None:
@@ -139,6 +154,16 @@ MUTATIONS: dict[str, Callable[[FleetHistory], object]] = {
     "order_left_pending": delay_verdict,
     "disk_loss_without_cause": report_restored_disk,
     "running_voter_missing": omit_running_voter,
+    "vote_not_recovered": omit_acknowledged_vote,
+    "java_labels_out_of_order": lambda h: add_java_call(h, "labels"),
+    "java_labels_differ": lambda h: add_java_call(h, "labels", digest=OTHER_DIGEST),
+    "java_final_round_discarded": lambda h: h.events["java"].append(
+        h.events["java"][-1] | {"call": "discard", "round": 1}
+    ),
+    "java_participation_is_wrong": lambda h: add_java_call(
+        h, "participation", voter=UNKNOWN_PEER, is_counted=True
+    ),
+    "java_outcome_unexpected": lambda h: add_java_call(h, "outcome", outcome="FORKED"),
     "active_peer_expired": expire_participant,
     "decisions_differ": lambda h: change_reply(h, "decision", digest=OTHER_DIGEST),
     "hash_chain_broken": lambda h: change_reply(h, "decision", previous_hash=OTHER_DIGEST),

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import hashlib
+import math
 import ssl
 from collections.abc import AsyncIterator, Iterator
 
@@ -27,6 +28,8 @@ ABSENCE_RATE = 0.1  # of the phones, which often sleep for long enough to expire
 ABSENCE_SECONDS = 20, 60
 SECOND_VECTOR_RATE = 0.03  # of the visits with a receipt, as after a restore of the phone
 WRONG_TASK_RATE = 0.05
+PART_COUNTS = (1, 1, 1, 2, 5)  # of an upload
+REPEATED_PART_RATE = 0.2  # as if the answer to a part had been lost
 
 
 class VisitFailedError(Exception):
@@ -174,11 +177,20 @@ class Phone:
         base = 0, np.full(task.probe_count, -1, np.int32)
         if task == self._labels_task and self._random.random() < 0.8:
             base = self._final_round, self._final_labels
-        sections = wire.encode_vote_sections(task, np.frombuffer(vote.content, "<i4"), *base)
+        payload = wire.encode_payload(task, np.frombuffer(vote.content, "<i4"), base[1])
         fields = {"round": number, "variant": variant, "digest": vote.digest, "task": task}
-        with self._record_request("vote", **fields) as event:
-            await self._send_request(event, self._sign(statement) + sections)
-            return event["certificate"]["attempt"]
+        offset, size = 0, math.ceil(len(payload) / self._random.choice(PART_COUNTS))
+        while True:
+            body = self._sign(statement) + wire.encode_part(payload, base[0], offset, size)
+            with self._record_request("vote", **fields) as event:
+                sections = await self._send_request(event, body)
+                if event["status"] == 200:
+                    return event["certificate"]["attempt"]
+                event["offset"] = wire.decode_transfer_offset(sections[wire.TRANSFER])
+            if event["offset"] <= offset:
+                offset, size = 0, len(payload)
+            elif self._random.random() > REPEATED_PART_RATE:
+                offset = event["offset"]
 
     async def _download_task(self, file: TaskFile) -> None:
         while len(content := self._downloads.get(file.digest, b"")) < file.size:
@@ -243,12 +255,25 @@ class Phone:
             raise VisitFailedError
         sections = wire.decode_sections(content)
         lists = [section for tag, section in sections if tag == wire.SERVER_LIST]
-        for signed in lists:
-            self._list = wire.follow_server_list(self._list, signed)
-        if len(lists) == 8 or (response.status == 202 and event["route"] != "enrollment"):
+        is_recovered = sum(map(self._follow_list, lists)) > 0
+        is_part = event["route"] == "vote" and wire.TRANSFER in dict(sections)
+        is_pending = is_part or event["route"] == "enrollment"
+        if is_recovered or len(lists) == 8 or (response.status == 202 and not is_pending):
             raise VisitFailedError  # more lists may follow, or the server is removed
         if signed := dict(sections).get(wire.SIGNED):
             event["certificate"] = wire.verify_certificate(signed, self._list)
-        elif event["route"] in ("vote", "confirmation"):
+        elif event["route"] in ("vote", "confirmation") and response.status == 200:
             raise InvalidAnswerError("the answer has no certificate")
         return dict(sections)
+
+    def _follow_list(self, signed: bytes) -> bool:
+        """Return whether it replaces rounds. No recovery of a run may replace a final one."""
+        held, self._list = self._list, wire.follow_server_list(self._list, signed)
+        if self._list is held or not (first_round := self._list.first_replaced_round):
+            return False
+        if first_round <= self._final_round:
+            raise InvalidAnswerError(f"list {self._list.sequence} replaces round {first_round}")
+        if first_round == self._final_round + 1:
+            self._decided, self._receipt_attempt = None, 0
+            self._confirmed_round = min(self._confirmed_round, self._final_round)
+        return True

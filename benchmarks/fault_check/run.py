@@ -1,11 +1,10 @@
 """Run one scenario, record its history and check it. The exit status is 1 if a rule is violated.
 
-It needs Linux, root, loop devices, e2fsprogs, iproute2, `setpriv` and a C compiler.
+README.md lists what it needs.
 """
 
 import argparse
 import asyncio
-import contextlib
 import json
 import os
 import resource
@@ -47,18 +46,19 @@ class Run:
         """A step that times out ends the run; the checker reports it."""
         async with open_sessions(self._fleet) as sessions:
             try:
-                with contextlib.suppress(TimeoutError):
-                    operator = Operator(self._fleet, sessions, self._start_task)
-                    await self._start_fleet(operator)
-                    changes = self._start_task(operator.run_changes())
-                    await FaultSchedule(self._fleet).run_episodes(seconds)
-                    operator.is_stopping = True
-                    await self._require_step("last_change", changes)
-                    await self._require_step("removals", operator.finish_removals())
-                    await self._wait_for_voters(operator)
-                    async with suspend_votes(self._fleet):
-                        await self._audit_rounds()
-                    self._fleet.recorder.add_event("end")
+                operator = Operator(self._fleet, sessions, self._start_task)
+                await self._start_fleet(operator)
+                changes = self._start_task(operator.run_changes())
+                await FaultSchedule(self._fleet).run_episodes(seconds)
+                operator.is_stopping = True
+                await self._require_step("last_change", changes)
+                await self._require_step("removals", operator.finish_removals())
+                await self._wait_for_voters(operator)
+                async with suspend_votes(self._fleet):
+                    await self._audit_rounds()
+                self._fleet.recorder.add_event("end")
+            except* TimeoutError:
+                pass
             finally:
                 for task in self._tasks:
                     task.cancel()
@@ -80,6 +80,8 @@ class Run:
             self._start_task(peer_clients.read_future_rounds(fleet, reader))
         if scenario.phone_count:
             await self._require_step("import", operator.import_phones(scenario.phone_count))
+        if scenario.java_phone_count:
+            await self._require_step("java_phones", operator.start_java_phones())
         await wait_for_round(fleet)
 
     async def _wait_for_voters(self, operator: Operator) -> None:
@@ -90,7 +92,10 @@ class Run:
         fleet, scenario = self._fleet, self._fleet.scenario
         peers = fleet.list_members()
         peers = [p for p in peers if scenario.has_voting_servers or not scenario.is_server(p)]
-        fleet.priority_voters, fleet.is_calm = {*peers, *operator.phones}, True
+        fleet.priority_voters, fleet.is_calm = (
+            {*peers, *operator.phones, *operator.java_phones},
+            True,
+        )
         fleet.priority_round = fleet.last_final_round + 2
         seconds = PROGRESS_TIMEOUT_SECONDS + ABSENCE_SECONDS[1]
         await fleet.wait_until("acknowledgements", lambda: not fleet.priority_voters, seconds)
@@ -163,6 +168,9 @@ def record_history(options: argparse.Namespace) -> None:
     entries = create_network(scenario, seed, directory)
     processes = Processes("", directory, entries, (), recorder)
     prefix = ["eatmydata"] * options.without_fsync
+    if scenario.has_one_core:
+        cores = sorted(os.sched_getaffinity(0))
+        prefix += ["taskset", "--cpu-list", str(cores[seed % len(cores)])]
 
     async def run_fleet(network: EmulatedNetwork) -> None:
         async with open_client(recorder, entries) as client, asyncio.TaskGroup() as group:
@@ -170,6 +178,7 @@ def record_history(options: argparse.Namespace) -> None:
             await Run(fleet, group).run_phases(options.seconds)
 
     with EmulatedNetwork(scenario.list_links()) as network:
+        network.set_default_source(scenario.phone_addresses[0])  # for the Java phones
         os.nice(-PEER_NICENESS)
         try:
             asyncio.run(run_fleet(network))

@@ -65,6 +65,11 @@ class ServerList(NamedTuple):
     keys: tuple[tuple[int, bytes], ...]  # with the index of each server
     urls: tuple[str, ...]
     tls_root: bytes
+    first_replaced_round: int
+
+
+def read_ticket_voter(ticket: bytes) -> int:
+    return int.from_bytes(ticket[40:44])
 
 
 def encode_integer(value: int) -> bytes:
@@ -121,10 +126,11 @@ def decode_server_list(signed: bytes) -> ServerList:
     operator_key, first_replaced_round = reader.read_bytes(65), reader.read_integer()
     quorum = reader.read_integer(1)
     servers = [(s.read_integer(), s.read_bytes(65), s.read_blob()) for s in reader.read_list()]
-    if first_replaced_round or not 0.6 * len(servers) <= quorum <= len(servers):
-        raise InvalidAnswerError(f"a list has {quorum=} and {first_replaced_round=}")
+    if not 0.6 * len(servers) <= quorum <= len(servers):
+        raise InvalidAnswerError(f"a list of {len(servers)} servers has {quorum=}")
     keys, urls = tuple(s[:2] for s in servers), tuple(s[2].decode() for s in servers)
-    return ServerList(network_id, sequence, operator_key, quorum, keys, urls, reader.read_blob())
+    fields = quorum, keys, urls, reader.read_blob(), first_replaced_round
+    return ServerList(network_id, sequence, operator_key, *fields)
 
 
 def follow_server_list(held: ServerList, signed: bytes) -> ServerList:
@@ -169,19 +175,24 @@ def _count_planes(task: Task) -> int:
     return 1 + (task.class_count > 256) + (task.class_count > 65_536)
 
 
-def encode_vote_sections(
-    task: Task, vector: np.ndarray, base_round: int, base: np.ndarray
-) -> bytes:
+def encode_payload(task: Task, vector: np.ndarray, base: np.ndarray) -> bytes:
     order = np.argsort(base, kind="stable")
     differs = (vector != base)[order]
     values = vector[order][differs]
     classes = values[values >= 0]
     parts = [np.packbits(bits, bitorder="little") for bits in (differs, values >= 0)]
     parts += [(classes >> 8 * plane).astype(np.uint8) for plane in range(_count_planes(task))]
-    payload = zlib.compress(b"".join(part.tobytes() for part in parts), 1, wbits=-15)
+    return zlib.compress(b"".join(part.tobytes() for part in parts), 1, wbits=-15)
+
+
+def encode_part(payload: bytes, base_round: int, offset: int, size: int) -> bytes:
     sizes = encode_integer(base_round) + encode_integer(len(payload))
-    transfer = sizes + hashlib.sha256(payload).digest() + encode_integer(0)
-    return encode_section(TRANSFER, transfer) + encode_section(PAYLOAD, payload)
+    transfer = sizes + hashlib.sha256(payload).digest() + encode_integer(offset)
+    return encode_section(TRANSFER, transfer) + encode_section(PAYLOAD, payload[offset:][:size])
+
+
+def decode_transfer_offset(transfer: bytes) -> int:
+    return int.from_bytes(transfer[40:44])
 
 
 def decode_payload(task: Task, payload: bytes, base: np.ndarray) -> np.ndarray:

@@ -125,6 +125,7 @@ class EmulatedNetwork:
                     f"got {link}"
                 )
         self._links = list(links)
+        self._blocking_rules: list[str] = []
         self._worker_count = min(MAX_WORKER_COUNT, max(1, len(os.sched_getaffinity(0)) // 4))
 
     def __enter__(self) -> Self:
@@ -161,6 +162,20 @@ class EmulatedNetwork:
         for bit, sources in enumerate(source_groups):
             masks[list(sources)] |= 1 << bit
         self._peers["one_way_mask"] = masks
+
+    def set_blocked_pairs(self, pairs: Iterable[tuple[int, int]]) -> None:
+        """Drop the packets from the first peer of each pair to the second."""
+        commands = [f"rule delete {rule}" for rule in self._blocking_rules]
+        rule = f"priority 5 iif {DEVICE} from {{}} to {{}} blackhole"
+        self._blocking_rules = [rule.format(*map(format_host, pair)) for pair in pairs]
+        _run_batch("ip", commands + [f"rule add {rule}" for rule in self._blocking_rules])
+
+    def set_loss_rate(self, peers: Iterable[int], loss_rate: float) -> None:
+        self._peers["loss_rate"][list(peers)] = loss_rate
+
+    def set_default_source(self, index: int) -> None:
+        """Give unbound sockets the address and the link of peer `index`."""
+        _run_batch("ip", [f"route replace {_format_route(self.get_host(index))}"])
 
     def enable_firewall(self) -> None:
         """Drop the TCP packets to `BLOCKED_PORT` of any peer."""
@@ -241,11 +256,15 @@ class EmulatedNetwork:
         self._peers["loss_rate"] = [link.loss_rate for link in self._links]
 
 
+def _format_route(source_host: str) -> str:
+    # `congctl` is a route attribute, so it is independent of the host's default algorithm.
+    return f"{SUBNET} dev {DEVICE} src {source_host} table {ROUTE_TABLE} congctl cubic"
+
+
 def _configure_device() -> None:
     # Without a qdisc, every kernel-side drop appears in the device's own counters.
     _run_batch("tc", [f"qdisc replace dev {DEVICE} root noqueue"])
-    # `congctl` is a route attribute, so it is independent of the host's default algorithm.
-    route = f"{SUBNET} dev {DEVICE} src {UNBOUND_SOURCE_HOST} table {ROUTE_TABLE} congctl cubic"
+    route = _format_route(UNBOUND_SOURCE_HOST)
     _run_batch(
         "ip",
         [f"link set {DEVICE} mtu 1500 txqueuelen {TUN_QUEUE_PACKETS} up", f"route add {route}"],

@@ -3,17 +3,22 @@
 import re
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 from benchmarks.fault_check.chain import DECISION_FIELDS
+from benchmarks.fault_check.checks.inclusion import list_timely_votes
+from benchmarks.fault_check.clocks import DAY_SECONDS, LIBRARY, Clock, remove_offset
+from benchmarks.fault_check.history import load_history
 from benchmarks.fault_check.mutations import MUTATIONS, find_violated_rules
+from benchmarks.harness.history import FaultInterval
 from tallynet.protocol.records.decision import Decision
 from tests.operations.namespaces import can_create_namespaces
 
 ROOT = Path(__file__).parents[2]
-# Of `python -m benchmarks.fault_check.run phones_cells DIRECTORY --seconds 100`, compressed.
+# Of `python -m benchmarks.fault_check.run phones_cells DIRECTORY --seconds 40`, compressed.
 HISTORY = Path(__file__).with_name("fault_check_history")
 VOLUME_PROGRAM = """
 import asyncio, os, sys
@@ -50,6 +55,29 @@ async def use_volume(directory):
 enter_mount_namespace()
 asyncio.run(use_volume(Path(sys.argv[1])))
 """
+LINK_PROGRAM = """
+import socket
+from benchmarks.harness.emulator import EmulatedNetwork, enter_network_namespace, format_host
+from benchmarks.harness.workload import Link
+
+def list_senders(sockets, receiver):
+    # Peer 3 has no fault, and its packet is the last to arrive.
+    for sender in sorted({0, 1, 2, 3} - {receiver}):
+        sockets[sender].sendto(bytes([sender]), sockets[receiver].getsockname())
+    return sorted(iter(lambda: sockets[receiver].recv(1)[0], 3))
+
+enter_network_namespace()
+with EmulatedNetwork([Link(10_000, 10_000, 0)] * 3 + [Link(10_000, 10_000, 300)]) as network:
+    sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(4)]
+    for index, item in enumerate(sockets):
+        item.bind((format_host(index), 7000))
+        item.settimeout(60)
+    network.set_blocked_pairs([(0, 1)])
+    print(list_senders(sockets, 1), list_senders(sockets, 0))
+    network.set_blocked_pairs([])
+    network.set_loss_rate([2], 1)
+    print(list_senders(sockets, 1))
+"""
 
 
 def test_checker_knows_the_positions_of_the_decision_fields():
@@ -71,6 +99,41 @@ def test_every_rule_has_a_mutation():
     rules = {rule for path in paths for rule in re.findall(r'yield "(\w+)"', path.read_text())}
     assert len(rules) > 20
     assert rules <= MUTATIONS.keys()
+
+
+@pytest.mark.parametrize(
+    ("subject", "kind", "is_exempt"),
+    [
+        ("voter", "partial_link", True),
+        ("leader", "partial_link", True),
+        ("leader", "packet_loss", True),
+        ("leader", "cut_off", False),
+        ("other", "partial_link", False),
+    ],
+)
+def test_link_fault_exempts_only_its_own_voter_and_those_that_it_leads(subject, kind, is_exempt):
+    history = load_history(HISTORY)
+    vote = list_timely_votes(history)[0]
+    history.events["leader"] = [{"time": 0, "peer": vote.peer, "leader": 0}]
+    history.faults = [
+        FaultInterval(kind, {"voter": vote.peer, "leader": 0, "other": 1}[subject], 0)
+    ]
+    assert (vote not in list_timely_votes(history)) == is_exempt
+
+
+def test_emulator_blocks_one_direction_of_a_pair_and_loses_packets():
+    if not can_create_namespaces():
+        pytest.skip("needs root")
+    output = subprocess.check_output([sys.executable, "-c", LINK_PROGRAM], cwd=ROOT, text=True)
+    assert output.splitlines() == ["[2] [1, 2]", "[0]"]
+
+
+def test_clock_of_a_process_has_its_offset(tmp_path):
+    if not LIBRARY.exists():
+        pytest.skip("needs libfaketime")
+    (clock := Clock(tmp_path / "clock")).set_offset(-400)
+    peer_time = float(subprocess.check_output([*clock.build_command_prefix(), "date", "+%s"]))
+    assert remove_offset(peer_time, time.time()) - peer_time == 400 * DAY_SECONDS
 
 
 def test_volume_loses_power_fills_up_and_rolls_back(tmp_path):

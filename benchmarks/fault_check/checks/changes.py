@@ -93,6 +93,10 @@ def check_orders(history: FleetHistory) -> Violations:
         verdict_round = order.judged_round or last_round + 1
         if "task_digest" not in order.changes and verdict_round > order.recorded_round + 1:
             yield "order_left_pending", str(order)
+    rotation_count = sum(decision.rotation_count for decision in chain.decisions)
+    outputs = [command["output"] for command in commands if command["name"] == "keys submit"]
+    if sum("network has applied" in output for output in outputs) > rotation_count:
+        yield "confirmed_order_lost", f"the chain has only {rotation_count} rotations"
     registered = set().union(*(decision.joined for decision in chain.decisions))
     for event in history.events["import"]:
         if voters := set(event["voters"]) - registered:

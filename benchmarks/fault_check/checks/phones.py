@@ -110,7 +110,7 @@ def check_refused_votes(history: FleetHistory) -> Violations:
         if code == "round_closed" and number in history.records:
             last_round = history.compute_last_possible_round(event["time"])
             is_counted = event["voter"] in history.counted_variants[number]
-            if last_round < number or (is_counted and has_right_task and last_round < number + 3):
+            if last_round < number or (is_counted and has_right_task):
                 yield "phone_vote_wrongly_closed", str(event)
 
 
@@ -129,7 +129,7 @@ def check_participations(history: FleetHistory) -> Violations:
 
 
 def check_confirmations(history: FleetHistory) -> Violations:
-    """Every peer with a process is assumed to have confirmed; the phones must supply the rest."""
+    """Every process and JVM is assumed to have confirmed; the other phones must supply the rest."""
     requests: dict[int, list[Event]] = defaultdict(list)
     for event in history.select_phone_requests("confirmation"):
         if not 400 <= event["status"] < 500:
@@ -142,6 +142,7 @@ def check_confirmations(history: FleetHistory) -> Violations:
         required = min(count // 2 + 1 + acceptor_count // 2, compute_quorum(count))
         peers = {peer for peer in final.registered | final.joined if peer < history.run.peer_count}
         peers |= {event["voter"] for event in requests[number] if event["request_time"] <= time}
+        peers |= {event["voter"] for event in history.events["java"] if event["time"] <= time}
         if len(peers) < required:
             yield "final_before_confirmations", f"round {number}: {len(peers)} of {required}"
 

@@ -41,7 +41,7 @@ def check_steps(history: FleetHistory) -> Violations:
 
 
 def check_durability(history: FleetHistory) -> Violations:
-    """Only a wipe, a restore or a rollback may look like a lost disk; a power loss may not."""
+    """A wipe, a restore, a move or a rollback may look like a lost disk; a power loss may not."""
     for status in history.select_replies("status"):
         names = "lost_label_rounds", "lost_tally_rounds", "conflicting_peers"
         if reported := {name: status.body[name] for name in names if status.body[name]}:
@@ -51,11 +51,11 @@ def check_durability(history: FleetHistory) -> Violations:
             yield "loss_reported", f"height {height}: rounds {decision.lost_rounds}"
     replaced = defaultdict(list)
     for fault in history.faults:
-        if fault.kind in ("wipe", "rollback"):
+        if fault.kind in ("wipe", "rollback", "move"):
             replaced[fault.peer].append(fault.begin_time)
     for report in history.events["disk_loss_report"]:
         entry = report["entry"]
-        log_time = datetime.fromisoformat(entry["time"]).timestamp()
+        log_time = history.correct_time(datetime.fromisoformat(entry["time"]).timestamp())
         has_cause = any(time <= log_time for time in replaced[report["peer"]])
         if entry["event"] == "database_damaged" or not has_cause:
             yield "disk_loss_without_cause", str(entry)
