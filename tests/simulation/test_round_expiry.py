@@ -16,6 +16,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     record_order,
+    request_checkpoint,
     run_round,
     start_network,
     start_peers,
@@ -77,6 +78,35 @@ def test_votes_that_expire_without_a_sum_are_deleted_in_several_commits(monkeypa
     simulation.wait_until(is_erased, TIMEOUT_SECONDS, "the erasure")
 
     assert len(row_counts) > 3
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_blobs_of_a_superseded_or_expired_sum_are_deleted_in_several_commits(
+    monkeypatch, is_expired
+):
+    simulation = start_network(3, PROMPT_CHANGES, retained_round_count=1)
+    admit_votes(simulation, [0])
+    if not is_expired:
+        request_checkpoint(simulation)
+    else:
+        run_round(simulation, range(3))
+        simulation.scheduler.advance_time(60)
+    node, deleted_counts = simulation.nodes[0], []
+    for index in range(1_000):
+        node.process.peer._blobs.store.write_share(1, index.to_bytes(32), b"\x01", b"share")
+    apply_batch = node.storage.apply_batch
+
+    def record_deletions(batch):
+        names = set(node.storage.list_names(Table.BLOB, 1))
+        apply_batch(batch)
+        deleted_counts.append(len(names.difference(node.storage.list_names(Table.BLOB, 1))))
+
+    monkeypatch.setattr(node.storage, "apply_batch", record_deletions)
+
+    run_round(simulation, range(3))
+    simulation.scheduler.advance_time(120)
+
+    assert sum(deleted_counts) >= 1_000 and max(deleted_counts) <= 250
 
 
 def test_frequent_removals_do_not_starve_the_last_rounds(monkeypatch):

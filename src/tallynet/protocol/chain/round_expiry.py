@@ -7,14 +7,14 @@ ones at once. No position is stored: a start continues at the first expired roun
 import math
 
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.chain.vote_erasure import VoteEraser, VoteIdEraser
+from tallynet.protocol.chain.vote_erasure import ERASED_BLOBS_PER_COMMIT, VoteEraser, VoteIdEraser
 from tallynet.protocol.chain.vote_ids import archive_closed_sets, is_round_archived
 from tallynet.protocol.environment.clock import Clock
 from tallynet.protocol.environment.disk import Disk
-from tallynet.protocol.interface import Table
+from tallynet.protocol.interface import Key, Table
 
 # A step ends after this many archived vote ids, or the work that takes as long: about 10 ms.
-IDS_PER_STEP, IDS_PER_HEIGHT, IDS_PER_BLOB = 20_000, 20, 20
+IDS_PER_STEP, IDS_PER_HEIGHT, IDS_PER_BLOB = 20_000, 20, 100
 STEP_INTERVAL_SECONDS = 0.05
 _HEIGHT_TABLES = (Table.CLOSED_SET, Table.FRAGMENT, Table.FRAGMENT_INDEX)
 
@@ -59,14 +59,22 @@ class RoundExpiry:
                 work += archive_closed_sets(disk, self._unarchived_heights.pop())
             if self._unarchived_heights or self._vote_eraser.is_erasing(number):
                 break
-            work += IDS_PER_BLOB * len(disk.list_names(Table.BLOB, number))
+            if len(names := disk.list_names(Table.BLOB, number)) > ERASED_BLOBS_PER_COMMIT:
+                for name in sorted(names)[:ERASED_BLOBS_PER_COMMIT]:
+                    disk.delete_row(Key(Table.BLOB, number, name))
+                break
+            work += IDS_PER_BLOB * len(names)
             self._first_round, self._unarchived_heights = number + 1, None
         disk.truncate_table(Table.BLOB, self._first_round)
         for table in _HEIGHT_TABLES:
             disk.truncate_table(table, history.list_heights(self._first_round).start)
         if self._first_round < history.first_retained_round:
-            self._next_step_time = self._clock.now + STEP_INTERVAL_SECONDS
-            self._clock.schedule_check(self._next_step_time)
+            self._next_step_time = math.inf
+            disk.call_after_next_commit(self._schedule_step)
+
+    def _schedule_step(self) -> None:
+        self._next_step_time = self._clock.now + STEP_INTERVAL_SECONDS
+        self._clock.schedule_check(self._next_step_time)
 
     def _list_unarchived_heights(self, number: int) -> list[int]:
         """The ledger of a long round is slow to replay, and its ids are normally archived."""

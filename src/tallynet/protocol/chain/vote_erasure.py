@@ -16,6 +16,7 @@ from tallynet.protocol.records.serialization import decode_value, encode_value
 ERASED_KEY = Key(Table.VOTE_IDS, 0)
 IDS_PER_STEP, STEP_INTERVAL_SECONDS = 50_000, 0.05  # a step takes about 10 ms
 ERASED_BYTES_PER_COMMIT = 2**22  # each is overwritten twice: in the WAL, and in the main file
+ERASED_BLOBS_PER_COMMIT = 200  # each is a file, whose deletion takes about 0.2 ms
 
 
 class VoteEraser:

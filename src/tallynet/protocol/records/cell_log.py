@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Iterable, Sequence
+from operator import itemgetter
 from typing import Annotated
 
 import msgspec
@@ -114,7 +115,8 @@ def combine_vote_ids(vote_ids: Sequence[VoteId]) -> VoteId:
 
 def compute_closed_set_checksum(closed_set: Admissions) -> int:
     """Return a checksum that names `closed_set` in every partial tally that includes it."""
-    digest = hashlib.sha256(encode_value(sorted(closed_set.items()))).digest()
+    items = sorted(closed_set.items(), key=itemgetter(0))  # tuples compare twice as slowly
+    digest = hashlib.sha256(encode_value(items)).digest()
     return int.from_bytes(digest) % _CHECKSUM_MODULUS
 
 

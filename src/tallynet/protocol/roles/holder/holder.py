@@ -214,8 +214,8 @@ class Holder:
         state = self._states.compute_state(self._acceptor.state.log.entries)
         if not self._may_lack_fragments(state):
             return False
-        index = self._cell.holders.index(self._index)
-        return not all(self._store.has_fragment(*vote, index) for vote in state.admissions.items())
+        index, stored = self._cell.holders.index(self._index), self._store.fragments
+        return not all(index in stored.get(vote, ()) for vote in state.admissions.items())
 
     def _resolve_request(self, request: AcceptorRequest) -> Request | None:
         """Replace a reference by its entries. The leader sends them in full if that fails."""

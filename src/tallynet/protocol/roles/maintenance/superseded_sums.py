@@ -5,9 +5,9 @@ also one that is no keeper any more. A round of one height has had no earlier su
 """
 
 from collections.abc import Callable
-from functools import partial
 
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.vote_erasure import ERASED_BLOBS_PER_COMMIT
 from tallynet.protocol.environment.clock import Clock
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.records.batch import Sum
@@ -68,6 +68,9 @@ class SumEraser:
         return len(self._history.list_heights(number)) > 1
 
     def _erase_round(self, number: int) -> bool:
+        """Return whether no further step is needed. Each waits for the commit of the last."""
+        if self._unsynced_rounds:
+            return False
         store, manifest_hash = self._blobs.store, self._seen[number].manifest_hash
         if not (present := store.list_indices(number).keys() - {manifest_hash}):
             return True
@@ -78,7 +81,12 @@ class SumEraser:
             return True
         if not self._may_erase_inputs(number):
             return False
-        store.delete_blobs(number, others)
+        store.delete_blobs(number, set(sorted(others)[:ERASED_BLOBS_PER_COMMIT]))
         self._unsynced_rounds.append(number)
-        self._disk.call_after_next_commit(partial(self._unsynced_rounds.remove, number))
-        return True
+        self._disk.call_after_next_commit(self._handle_commit)
+        return len(others) <= ERASED_BLOBS_PER_COMMIT
+
+    def _handle_commit(self) -> None:
+        self._unsynced_rounds.clear()
+        if self._rounds:
+            self._clock.schedule_check(self._clock.now)
