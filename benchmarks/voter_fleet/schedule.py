@@ -104,6 +104,7 @@ class Schedule(Struct, kw_only=True, forbid_unknown_fields=True):
     backlog: Count | None = None  # of a phone that has visited before; a new one passes 1
 
     model_count: Annotated[int, Meta(ge=64)] = 256  # see `votes.py`
+    has_random_votes: bool = False  # uniform classes, which take 94 KB in every round
     settings: dict[str, Any] = {}  # of the genesis
 
     def __post_init__(self) -> None:

@@ -58,6 +58,8 @@ class FleetVotes:
 
     def generate_vote(self, round_number: int, voter: int) -> Vector:
         rng = np.random.default_rng([self._plan.seed, round_number, voter])
+        if self._plan.schedule.has_random_votes:
+            return rng.integers(CLASS_COUNT, size=self._task.probe_count, dtype=np.int32)
         models, words = self._pools[(round_number - 1) % len(TEXT_TENTHS)][
             self._plan.get_language(voter)
         ]
