@@ -107,11 +107,12 @@ class FaultBounds:
         return len(signers) >= keyring.server_lists[-1].content.quorum or registry.indices <= peers
 
     def _can_store_sum(self, peers: PeerSet, height: int) -> bool:
-        """Recovered votes count only once a majority of the servers has stored their sum."""
+        """Recovered votes need a majority of the servers, unless their voters send them again."""
         epoch = self._chain.get_epoch(height)
         servers = epoch.registry.servers - epoch.layout.leaving or epoch.registry.servers
         has_majority = 2 * len(peers & servers) > min(len(servers), _KEEPER_COUNT)
-        return has_majority or not epoch.ledger.has_recovered_batch
+        voters = (peers & epoch.registry.acceptors) - PeerSet.from_indices(self._loss_heights)
+        return has_majority or all(b.voters <= voters for b in epoch.ledger.recovered_batches)
 
     def _can_announce(self, peers: PeerSet, height: int) -> bool:
         """A chosen decision that removes acceptors also needs a quorum of the others."""

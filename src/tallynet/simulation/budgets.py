@@ -30,6 +30,16 @@ def count_interruptions(simulation: Simulation) -> int:
     )
 
 
+def count_repeated_checkpoints(simulation: Simulation) -> int:
+    """Count the routine checkpoints that record neither a phone nor a round's first final sum."""
+    count, recorded_rounds = 0, set[int]()
+    for decision in simulation.chain.decisions:
+        rounds = {s.round_number for s in decision.stored if s.round_number < decision.round_number}
+        count += _is_routine(decision) and decision.phones is None and rounds <= recorded_rounds
+        recorded_rounds |= rounds
+    return count
+
+
 def _is_routine(decision: Decision) -> bool:
     """Also without a fault, checkpoints record a final round's sum, and register expired phones."""
     has_final_sum = any(stored.round_number < decision.round_number for stored in decision.stored)
@@ -46,7 +56,7 @@ def _is_routine(decision: Decision) -> bool:
 def enforce_budgets(simulation: Simulation, max_abort_count: float) -> Iterator[None]:
     network, settings = simulation.network, simulation.scenario.genesis.settings
     start_time, start_round = simulation.scheduler.now, simulation.last_final_round
-    start_abort_count = count_interruptions(simulation)
+    start_abort_count = count_interruptions(simulation) + count_repeated_checkpoints(simulation)
     simulation.reset_counters()
     yield
     seconds, peer_count = simulation.scheduler.now - start_time, len(simulation.nodes)
@@ -54,13 +64,9 @@ def enforce_budgets(simulation: Simulation, max_abort_count: float) -> Iterator[
     vote_count = peer_count * (1 + simulation.last_final_round - start_round)
     vote_bytes = settings.probe_count * settings.class_count.bit_length() / 8
     byte_limit = BYTES_PER_SECOND * peer_seconds + VOTES_PER_ROUND * vote_count * vote_bytes
+    abort_count = count_interruptions(simulation) + count_repeated_checkpoints(simulation)
     usage = [
-        (
-            "the network",
-            "aborts and checkpoints",
-            count_interruptions(simulation) - start_abort_count,
-            max_abort_count,
-        )
+        ("the network", "aborts and checkpoints", abort_count - start_abort_count, max_abort_count)
     ]
     for peer, transport in network.transports.items():
         name, message_limit = f"peer {peer}", MESSAGES_PER_SECOND * peer_seconds

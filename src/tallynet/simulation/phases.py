@@ -214,14 +214,19 @@ class Phases:
         """A `Final` is confirmed under the registry and the settings that preceded it."""
         chain = self._simulation.chain
         decision = chain.finals.get(self._simulation.confirmations.last_confirmed_round + 1)
-        if decision is None or not (decision.expired_phones or decision.order_verdicts):
+        if decision is None:
             return None
         epoch, peers = chain.get_epoch(decision.height), self._core
+        has_new_quorum = epoch.settings.quorum_percent != chain.epoch.settings.quorum_percent
+        if not (decision.expired_phones or has_new_quorum):
+            return None
         quorum = compute_minimum(len(epoch.registry.members), epoch.settings.quorum_percent)
         has_quorum = len(peers & epoch.registry.indices) >= quorum
-        return (
-            None if has_quorum and chain.is_decision_quorum(peers, epoch.height) else epoch.height
-        )
+        if not (has_quorum and chain.is_decision_quorum(peers, epoch.height)):
+            return epoch.height
+        registered = chain.epoch.registry.indices  # later joins count under the old quorum too
+        quorum = compute_minimum(len(registered), epoch.settings.quorum_percent)
+        return chain.epoch.height if len(peers & registered) < quorum else None
 
     def _run_recovery_phase(self) -> None:
         simulation = self._simulation
