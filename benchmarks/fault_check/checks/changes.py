@@ -3,6 +3,7 @@
 import math
 
 from benchmarks.fault_check.chain import Order, Outcome
+from benchmarks.fault_check.checks.aborts import RETURN_SECONDS
 from benchmarks.fault_check.history import FleetHistory
 from benchmarks.harness.checks.safety import Violations
 from benchmarks.harness.history import Event
@@ -77,6 +78,13 @@ def _is_order_of(order: Order, command: Event) -> bool:
     return "order" in command and order.changes.get(command["order"][0]) == command["order"][1]
 
 
+def _may_have_silent_acceptor(history: FleetHistory, round_number: int) -> bool:
+    """An upgrade stays pending unless every acceptor answers the poll before the `Final`."""
+    final = history.chain.finals[round_number]
+    faults = history.list_faults(final.proposed_time - RETURN_SECONDS, final.proposed_time)
+    return any(fault.peer in final.acceptors for fault in faults)
+
+
 def check_orders(history: FleetHistory) -> Violations:
     chain, commands = history.chain, history.events["command"]
     last_round = max(chain.finals, default=0)
@@ -91,7 +99,11 @@ def check_orders(history: FleetHistory) -> Violations:
             yield "order_without_command", str(order)
         # A `Final` that records an order may leave its verdict to the next one.
         verdict_round = order.judged_round or last_round + 1
-        if "task_digest" not in order.changes and verdict_round > order.recorded_round + 1:
+        rounds = (
+            [] if "task_digest" in order.changes else range(order.recorded_round + 1, verdict_round)
+        )
+        is_upgrade = "cluster_version" in order.changes
+        if not all(is_upgrade and _may_have_silent_acceptor(history, n) for n in rounds):
             yield "order_left_pending", str(order)
     rotation_count = sum(decision.rotation_count for decision in chain.decisions)
     outputs = [command["output"] for command in commands if command["name"] == "keys submit"]
