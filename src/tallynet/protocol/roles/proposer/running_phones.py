@@ -71,7 +71,7 @@ class RunningPhoneReports:
         missing, unconfirmed = self.find_missing_phones(admitted), NO_PEERS
         for gateway, (phones, time) in self._running.items():
             is_silent = gateway != self._index and not detector.was_heard_since(gateway, deadline)
-            if is_silent and phones & missing and now < time + timing.failover_timeout_seconds:
+            if is_silent and phones & missing and now < time + timing.partition_timeout_seconds:
                 unconfirmed |= phones
                 if detector.get_ping_time(gateway) < deadline:
                     detector.ping_peers([gateway])
@@ -87,7 +87,7 @@ class RunningPhoneReports:
                 deadline = -math.inf
             if gateway in detector.suspected - detector.refusing:  # it may hold phones' requests
                 heard_time = detector.get_heard_time(gateway)
-                deadline = max(deadline, heard_time + self._timing.failover_timeout_seconds)
+                deadline = max(deadline, heard_time + self._timing.partition_timeout_seconds)
         else:
             phones, time = report  # an empty report is not repeated
             is_expired = phones and self._clock.now >= self._compute_expiry(gateway, time)
@@ -103,7 +103,7 @@ class RunningPhoneReports:
         timing = self._timing
         if gateway in self._detector.refusing:
             return report_time + timing.ping_timeout_seconds + timing.outage_timeout_seconds
-        return report_time + timing.failover_timeout_seconds
+        return report_time + timing.partition_timeout_seconds
 
     def _collect_phones(
         self, reports: dict[int, tuple[PeerSet, float]], admitted: PeerSet
