@@ -148,11 +148,5 @@ class Timing:
         """How long a backup needs to take over a role and to report."""
         return 2 * self.takeover_delay_seconds
 
-    @property
-    def partition_timeout_seconds(self) -> float:
-        """How long a group of servers needs to notice its lack of a quorum, and its phones to
-        leave: a failover of the heartbeats' root, the expiry of its count, and that of a phone."""
-        return 3 * self.failover_timeout_seconds
-
 
 DEFAULT_TIMING = Timing()

@@ -35,6 +35,9 @@ class RunningPhoneReports:
         self._request = PendingRequest(detector)
         self._start_time = self._check_time = -math.inf
         self._report_deadline = math.inf
+        # Three failovers follow the cut of several peers: of their heartbeats' root, of the silent
+        # children that the new root counts, and of each phone.
+        self._silence_seconds = 3 * self._timing.failover_timeout_seconds
 
     def handle_report(self, sender: int, report: RunningPhones | UploadingPhones) -> None:
         reports = self._running if isinstance(report, RunningPhones) else self._uploading
@@ -71,7 +74,7 @@ class RunningPhoneReports:
         missing, unconfirmed = self.find_missing_phones(admitted), NO_PEERS
         for gateway, (phones, time) in self._running.items():
             is_silent = gateway != self._index and not detector.was_heard_since(gateway, deadline)
-            if is_silent and phones & missing and now < time + timing.partition_timeout_seconds:
+            if is_silent and phones & missing and now < time + self._silence_seconds:
                 unconfirmed |= phones
                 if detector.get_ping_time(gateway) < deadline:
                     detector.ping_peers([gateway])
@@ -87,7 +90,7 @@ class RunningPhoneReports:
                 deadline = -math.inf
             if gateway in detector.suspected - detector.refusing:  # it may hold phones' requests
                 heard_time = detector.get_heard_time(gateway)
-                deadline = max(deadline, heard_time + self._timing.partition_timeout_seconds)
+                deadline = max(deadline, heard_time + self._silence_seconds)
         else:
             phones, time = report  # an empty report is not repeated
             is_expired = phones and self._clock.now >= self._compute_expiry(gateway, time)
@@ -103,7 +106,7 @@ class RunningPhoneReports:
         timing = self._timing
         if gateway in self._detector.refusing:
             return report_time + timing.ping_timeout_seconds + timing.outage_timeout_seconds
-        return report_time + timing.partition_timeout_seconds
+        return report_time + self._silence_seconds
 
     def _collect_phones(
         self, reports: dict[int, tuple[PeerSet, float]], admitted: PeerSet
