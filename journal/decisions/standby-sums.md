@@ -18,7 +18,7 @@ which are up to half of the votes ([limits-11](../bugs/limits-11-lost-server-cau
 ## The design
 
 - Part p belongs to registered server p mod n. Its standby is one of the others, a different one for each of a server's parts. A layout only skips the absent servers, so the standby becomes the first executor, and no other sum moves.
-- Both add each batch as soon as a decision lists it. A new standby waits until the stored sum lacks at most three batches, since it would cause the recount that it is meant to prevent.
+- Both add each batch as soon as a decision lists it. If the stored sum lacks more than two batches, a new standby waits for the next fold, since it would cause the recount that it is meant to prevent.
 - A lost executor is suspected, and its consumers turn to the standby as before. A slow one is not suspected. So a standby runs its SUM tasks by itself if the height outlasts its own by 1.5 s (`sum_standby.py`).
 
 It applies from cluster version 8 and 1,000 phones, where all holders are workers. Only the executors change: no message, and no bound or digest of a part.

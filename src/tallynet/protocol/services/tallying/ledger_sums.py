@@ -25,8 +25,8 @@ from tallynet.tally.accumulator import sum_tallies
 from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.steps import Steps
 
-# A new standby waits for a fold if the stored sum lacks more batches. It would need their recount.
-MAX_STANDBY_BATCH_COUNT = 3
+# A new standby waits for the next fold if the stored sum lacks more, whose counts are gone by then.
+MAX_STANDBY_BATCH_COUNT = 2
 
 # Each takes the first probe, the stop probe, and the peers that the proposer finds unreachable.
 BatchSource = Callable[[Batch, int, int, PeerSet], PagedTally | PendingTally]
@@ -154,6 +154,7 @@ class LedgerSums:
         tasks = epoch.graph.list_own_tasks(self._index) if epoch.ledger.voters else []
         keys = [self._build_key(t) for t in tasks if epoch.graph.get_kind(t) is TaskKind.SUM]
         is_near = len(epoch.ledger.batches) <= MAX_STANDBY_BATCH_COUNT
+        is_near |= self._history.get_sum_height(epoch.round_number) == epoch.height - 1
         standby_keys = map(self._build_key, epoch.graph.list_standby_sums(self._index))
         return keys + [key for key in standby_keys if is_near or key in self._sums]
 
