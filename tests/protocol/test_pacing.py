@@ -26,6 +26,7 @@ def disperse_vote(uplink_kbps, slice_bytes, vote_count=1):
             disperser.check_timeouts()
         for peer, message in parts.take_messages():
             if type(message) is Ping:  # the probe that follows the first large fragment
+                assert slice_bytes > 14_600 and len(times) == 1  # so no other vote waits for one
                 parts.detector.uplink.handle_reply(peer)
                 continue
             seconds = len(encode_messages([message])) * 8 / 1000 / uplink_kbps
