@@ -78,6 +78,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The last votes of a round](decisions/late-votes.md)
 - [Latency on real processes](decisions/latency-measurements.md)
 - [What a cell's leader sends and receives](decisions/leader-traffic.md)
+- [Leads on servers that were ruled out](decisions/leads-that-were-ruled-out.md)
 - [When a next-word model abstains](decisions/learning-abstention.md)
 - [When a classifier of feature vectors abstains](decisions/learning-adapters.md)
 - [The count model, its probes and its label caps](decisions/learning-count-model.md)
@@ -189,6 +190,12 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 
 - [answers-1: a counted vote of an old round got `round_closed`](bugs/answers-1-counted-vote-of-an-old-round-is-closed.md)
 - [answers-2: after a lost disk, 200 or `already_voted` became `round_closed`](bugs/answers-2-lost-disk-changes-the-answer.md)
+- [answers-3: an unlisted gateway admitted a denied vector of a phone of 0.3.0](bugs/answers-3-unlisted-gateway-admits-a-denied-vector.md)
+- [answers-4: a round inherited the quorum time of an abandoned chain](bugs/answers-4-quorum-time-of-an-abandoned-chain.md)
+- [answers-5: `cluster status` counted the vote of a removed or diverged peer](bugs/answers-5-status-counts-a-removed-voter.md)
+- [answers-6: a signed read ignored the ticket's `network_id`](bugs/answers-6-read-ignores-the-tickets-network.md)
+- [answers-7: a power loss could restore the staged copy of `peer.key`](bugs/answers-7-staged-key-returns-after-a-power-loss.md)
+- [answers-8: the stored encoding of the largest tally could not be decoded](bugs/answers-8-sort-key-overflows.md)
 - [api-1: one HEAD request ended a peer](bugs/api-1-head-request-ends-peer.md)
 - [api-2: a read with an invalid permission cost a peer its votes](bugs/api-2-unchecked-permission.md)
 - [api-3: a relay got the token and the vote](bugs/api-3-relay-gets-token.md)

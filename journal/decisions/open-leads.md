@@ -17,26 +17,17 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | lead | what is known |
 | --- | --- |
 | Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
-| A server is rolled back during a stepwise `RoundExpiry`. | 0.3.0 truncates that server's closed sets that are not archived yet. It should then repair the vote ids from other servers. |
+| A paused or cut-off server outlives the restore of the others. | It erases its votes when it fetches the decision; see the [open problems](sums-after-restores.md#open-problems). |
 | `learn visit` takes one server's `labels_lost` as final. | That answer needs the reply of every server, but an outbound-only peer can bring the labels back later. The learner never reads that round again. |
-| A voided sum lacked only some blobs. | See the [open problems](sums-after-restores.md#open-problems) of that decision. |
 
 ## Possible wrong answers and leaks
 
 | lead | what is known |
 | --- | --- |
 | After a recovery, the first round runs under the backup's settings. | A raised `--minimum-label-votes` is pending again, so that round can publish a label of one vote. The manual says so, but the dry run does not. |
-| An order that lowers the minimum publishes its server list first. | If the round refuses the order, the list keeps the lower value. |
-| A phone of 0.3.0 has a delayed vote in transit to an unlisted gateway, and an abort replaces its holders. | A refused vector could then be counted. |
 | A recovery adopts a proposal, its command is killed, and that server restarts. | Only `ballot_heights`, in memory, shows the recovery, so no server list may follow. Phones that differ then stop with an error. |
-| `SumEraser` deletes only listed files. | A superseded sum whose file was found damaged may stay on the disk. |
 | A Java state of 0.3.0 has no label archive, and a restore has lost a recovery's list that precedes its own. | The phone has no hash to compare. |
 | A Java state of 0.3.0 was last written by `skipRound`. | It keeps the root trie, and may spell with it once. |
-| A round that a recovery replaces keeps its old `quorum_time`. | The row has only the round's number. |
-| `cluster status` counts a vote in a round without votes. | Seen once, while removed peers were running. |
-| A signed read ignores the ticket's `network_id`. | Reads accepted 47 of 600 damaged tickets, each signed by its rightful phone. No foreign key got labels. |
-| A power loss follows `membership install`. | Its staging directory can return, with a copy of `peer.key`. |
-| `encode_stored_tally` overflows, probably in `sort_indices`. | Seen for 1,000,000 rows of 2^24 classes, and not for parts of 2^18 entries, the most that the product encodes. Nothing decodes a blob before the votes are erased. |
 
 ## Possible stalls
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from tallynet.audit import MismatchError, audit_round
 from tallynet.client import CatchingUpError, UnavailableError
+from tallynet.cluster import enrollment
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.manifest import load_cluster, write_manifest
 from tallynet.cluster.processes import find_peer_processes, stop_cluster
@@ -269,3 +270,15 @@ def test_hangup_stops_a_peer_between_two_events(create_running_cluster):
     process.send_signal(signal.SIGHUP)
     assert process.wait(HANG_TIMEOUT_SECONDS) == 0
     assert '"stopped"' in cluster.get_log_path(cluster.peers[0]).read_text()
+
+
+def test_install_syncs_the_removal_of_its_copy_of_the_key(create_stopped_cluster, monkeypatch):
+    cluster, synced_names = create_stopped_cluster(2), []
+    sign_device(cluster.directory, "device")
+    monkeypatch.setattr(
+        enrollment, "sync_directory", lambda path: synced_names.append(set(os.listdir(path)))
+    )
+
+    run_command("membership", "install", "device", "certificates.json")
+
+    assert synced_names[-1] == set(os.listdir("device"))

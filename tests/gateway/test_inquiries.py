@@ -120,13 +120,17 @@ def test_denied_vector_gets_the_receipt_of_the_admitted_one():
     assert fleet.send_request(phone, 1, fleet.build_vote(phone, 1, variant=1)).statement == receipt
 
 
-def test_gateway_that_no_inquiry_has_asked_refuses_a_delayed_request():
+@pytest.mark.parametrize("names_attempt", [True, False])
+def test_gateway_that_no_inquiry_has_asked_refuses_a_delayed_request(names_attempt):
+    """A phone of 0.3.0 names no attempt."""
     fleet = Fleet(server_count=9, phone_count=18, holders_per_cell=3)
     phone = fleet.phones[0]
     holders = sorted(fleet.simulation.chain.epoch.layout.get_cell(phone.index).holders)
     fleet.publish_list(sign_list(2, holders))
     gateway = min(set(fleet.servers) - set(holders))
-    delayed_request = add_attempt(fleet.build_vote(phone, 1), 1)
+    delayed_request = fleet.build_vote(phone, 1)
+    if names_attempt:
+        delayed_request = add_attempt(delayed_request, 1)
     assert fleet.send_request(phone, holders[0], build_inquiry(phone)).code == "200"
 
     assert fleet.send_request(phone, gateway, delayed_request).code == "vector_denied"
@@ -135,6 +139,24 @@ def test_gateway_that_no_inquiry_has_asked_refuses_a_delayed_request():
     counts = count_sent_messages(fleet.simulation)
     assert fleet.send_request(phone, gateway, delayed_request).code != "200"
     assert not counts[StoreFragments]
+
+
+def test_gateway_that_was_listed_after_an_inquiry_refuses_a_delayed_request_without_an_attempt():
+    fleet = Fleet(server_count=9, phone_count=18, holders_per_cell=3)
+    phone = fleet.phones[0]
+    holders = sorted(fleet.simulation.chain.epoch.layout.get_cell(phone.index).holders)
+    fleet.publish_list(sign_list(2, holders))
+    gateway = min(set(fleet.servers) - set(holders))
+    assert fleet.send_request(phone, holders[0], build_inquiry(phone)).code == "200"
+    delayed_request = fleet.build_vote(phone, 1)
+    fleet.publish_list(sign_list(3, fleet.servers))
+    abort_attempt(fleet.simulation)
+    fleet.advance_time(5)
+
+    assert fleet.send_request(phone, gateway, delayed_request).code == "unavailable"
+    other = fleet.phones[1]
+    assert fleet.send_request(other, gateway, other.build_state_request(0)).code == "200"
+    assert fleet.send_request(other, gateway, fleet.build_vote(other, 1)).code == "200"
 
 
 def test_inquiry_builds_no_epoch_of_an_unsummed_height(monkeypatch):

@@ -209,3 +209,10 @@ def test_order_of_an_interrupted_command_is_checked_with_the_next_one(tmp_path):
         run_command("settings", "set", tmp_path, network.get_path(0), "--signed-reads", exit_code=1)
         run_command(*publication)
         assert not network.clients[0].get_settings().orders
+
+
+def test_ticket_of_another_network_id_permits_no_read(fleet):
+    phone = fleet.create_phone(100)
+    phone.ticket = replace(fleet.build_ticket(100), network_id=bytes(32)).encode_record()
+
+    assert read_state(fleet, phone).code == "not_registered"

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace as replace_fields
 
-from tallynet.cluster.status import _refresh_vote_count
+from tallynet.cluster.status import PeerReport, _explain_round, _refresh_vote_count
 from tallynet.dashboard.page import render_page
 from tallynet.dashboard.snapshot import SnapshotReader
 from tallynet.protocol.genesis import Settings
@@ -135,3 +135,12 @@ def test_health_does_not_depend_on_the_clock_of_a_phone_that_passes_it_on():
     pace = replace_fields(STALLED_PACE, read_time=NOW - 890)
     status = build_large_snapshot(pace=pace).status
     assert diagnose_status(status, NOW).health == "healthy"
+
+
+@pytest.mark.parametrize(("state", "cause"), [("removed", "catching_up"), ("ready", "diverged")])
+def test_vote_of_a_removed_or_diverged_peer_is_not_counted(state, cause):
+    current = build_large_snapshot(progress=Progress(0, 3, 4, "")).status
+    other = replace_fields(current, peer=current.peer + 1, vote="admitted", cause=cause)
+    peers = [PeerReport(other.peer, "", state, None, other, None, False)]
+
+    assert "Acknowledged votes: 0;" in _explain_round(replace_fields(current, vote="none"), peers)

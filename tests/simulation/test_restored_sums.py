@@ -3,7 +3,7 @@
 import pytest
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
-from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.messages.blobs import BlobInventoryRequest, ShareChunk, StoreBlob, SumReport
 from tallynet.protocol.records.blob import BLOB_HASH_BYTES, WHOLE, hash_blob
 from tallynet.protocol.records.manifest import Manifest
@@ -302,4 +302,39 @@ def test_keepers_of_cluster_version_7_keep_the_votes_until_the_upgrade():
         run_round(simulation, servers)
     simulation.scheduler.advance_time(30)
 
+    check_tally_is_stored(simulation, servers)
+
+
+def test_voided_sum_is_restored_from_its_remaining_blobs_and_a_later_backup():
+    """The votes do not suffice, and the first restore lacks one blob on every server."""
+    simulation, servers, _ = start_servers(12)
+    admit_votes(simulation, servers[1:])
+    simulation.scheduler.advance_time(3)
+    old_backups = back_up_servers(simulation, servers[:1])
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    wait_for_sum(simulation)
+    backups = back_up_servers(simulation, servers) | old_backups
+    manifest_hash, removed_rows = simulation.chain.get_ledger(1).sum.manifest_hash, {}
+    blob_hash = min(
+        name[:BLOB_HASH_BYTES]
+        for name in backups[1].list_names(Table.BLOB, 1)
+        if not name.startswith(manifest_hash)
+    )
+    for server, backup in backups.items():
+        backup.destroy_rows([Key(Table.VOTE, 1)])
+        rows = backup.read_rows(Table.BLOB, 1).items()
+        removed_rows[server] = {
+            Key(Table.BLOB, 1, n): r for n, r in rows if n.startswith(blob_hash)
+        }
+        backup.destroy_rows(list(removed_rows[server]))
+    restore_servers(simulation, servers, backups)
+    assert poll_tally(simulation, servers[0], 120)[1]
+    assert any(decision.voided_sums for decision in simulation.chain.decisions)
+
+    for server in servers:
+        simulation.nodes[server].stop_process()
+        simulation.nodes[server].storage.apply_batch(WriteBatch(removed_rows[server], {}))
+        start_peers(simulation, [server])
+
+    simulation.wait_until(lambda: simulation.chain.get_ledger(1).sum, 600, "the restored sum")
     check_tally_is_stored(simulation, servers)

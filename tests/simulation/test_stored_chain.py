@@ -7,14 +7,16 @@ from tallynet.protocol.chain import vote_erasure
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.decision import Decision
-from tallynet.protocol.records.serialization import decode_value
+from tallynet.protocol.records.serialization import decode_value, encode_value
 from tests.simulation.damage import destroy_rows, start_with_rounds
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
+    admit_votes,
     get_status,
     run_round,
     start_network,
     start_peers,
+    synchronize_unix_clocks,
 )
 
 
@@ -62,6 +64,25 @@ def test_decision_of_another_chain_is_not_loaded():
     simulation.wait_for_catch_up([0], TIMEOUT_SECONDS)
     run_round(simulation, range(5))
     assert node.storage.read_row(key) == own.encoded
+
+
+def test_quorum_time_of_another_chain_does_not_end_the_wait_for_the_target(monkeypatch):
+    simulation = start_network(5, target_participation_percent=100, target_timeout_seconds=300)
+    synchronize_unix_clocks(simulation, monkeypatch)
+    for _ in range(4):
+        run_round(simulation, range(5))
+    simulation.scheduler.advance_time(600)
+    node, key = simulation.nodes[get_status(simulation, 0).proposer], Key(Table.DECISION, 3)
+    node.stop_process()
+    foreign = replace(Decision.decode_record(node.storage.read_row(key)), previous_hash=bytes(32))
+    rows = {key: foreign.encoded, Key(Table.QUORUM_TIME, 0): encode_value((5, 1.0))}
+    node.storage.apply_batch(WriteBatch(rows, {}))
+    node.storage.lost_height = 5
+    start_peers(simulation, [node.index])
+    admit_votes(simulation, range(4))
+    simulation.scheduler.advance_time(100)
+
+    assert simulation.last_final_round == 4
 
 
 @pytest.mark.parametrize("ids_per_step", [vote_erasure.IDS_PER_STEP, 1])

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tallynet.protocol.interface import VoteState
+from tallynet.protocol.interface import Table, VoteState
 from tallynet.simulation.redundancy import wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.maintenance import remove_peers, replace_disk
@@ -52,5 +52,20 @@ def test_repeated_vote_is_answered_after_every_disk_is_replaced_in_turn():
     simulation = expire_first_round(5)
     for server in (0, 2, 3, 4, 5):
         replace_disk(simulation, server)
+
+    check_answers_of_wiped_phone(simulation)
+
+
+def test_server_fetches_the_vote_ids_that_a_rollback_has_deleted_before_their_archival():
+    """Release 0.3.0 truncates the closed sets of all expired rounds at once."""
+    simulation = expire_first_round(5)
+    for server in (0, 2, 3, 4, 5):
+        (node := simulation.nodes[server]).stop_process()
+        tables, height = (Table.CLOSED_SET, Table.VOTE_IDS), simulation.chain.finals[1].height
+        keys = [k for k in node.storage.list_keys() if k.table in tables and k.number == height]
+        assert keys
+        node.storage.destroy_rows(keys)
+        start_peers(simulation, [server])
+        wait_for_shares(simulation, TIMEOUT_SECONDS)
 
     check_answers_of_wiped_phone(simulation)

@@ -58,3 +58,10 @@ def test_altered_payload_is_refused_or_is_a_valid_tally():
     for length in range(len(payload)):
         with pytest.raises(DecodeError):
             decode_like(payload[:length], tally, 6)
+
+
+def test_tally_of_the_largest_task_is_decoded_exactly():
+    """A key and its index need over 63 bits."""
+    votes = np.random.default_rng(0).integers(2**24, size=(1, 1_000_000), dtype=np.int32)
+    tally = count_votes(votes, 0)
+    assert decode_like(encode_stored_tally(tally), tally, 2**24) == tally

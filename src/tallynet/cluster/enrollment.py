@@ -140,6 +140,7 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
             if not (peer_directory / name).is_dir():
                 (source / name).replace(peer_directory / name)
                 sync_directory(peer_directory)
+    sync_directory(peer_directory)  # a power loss would restore the staged copy of the key
     return member
 
 

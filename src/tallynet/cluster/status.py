@@ -179,7 +179,10 @@ def _explain_round(current: PeerStatus, peers: Sequence[PeerReport]) -> str:
             f"and a decision needs {current.decision_quorum}"
         )
     position = (current.last_final_round, current.attempt)
-    current_statuses = [s for s in statuses if (s.last_final_round, s.attempt) == position]
+    members = (peer.status for peer in peers if peer.status and peer.state != "removed")
+    current_statuses = [
+        s for s in members if (s.last_final_round, s.attempt) == position and s.cause != "diverged"
+    ]
     admitted_count = sum(status.vote == "admitted" for status in current_statuses)
     quorum = str(progress.quorum)
     if not current.unconfirmed_decision_count:  # otherwise the round had an earlier registry

@@ -69,6 +69,8 @@ def sort_indices(keys: Integers, limit: int, part_boundaries: Sequence[int] = ()
     """Return the stable argsort of `keys` in 0 to `limit` - 1, separately within each part."""
     # A vectorized sort of (key, index) pairs is faster than NumPy's stable argsort.
     index_width = len(keys).bit_length()
+    if limit << index_width > 2**63:  # the ranks of the keys have at most `index_width` bits
+        keys, limit = np.unique(keys, return_inverse=True)[1], len(keys)
     pairs = np.left_shift(
         keys, index_width, dtype=np.int32 if limit << index_width <= 2**31 else np.int64
     )

@@ -41,5 +41,6 @@ def _discard_rows(disk: Disk, history: History, first_height: int, first_round: 
     disk.discard_rows(Table.DECISION, history.height)
     disk.discard_rows(Table.VOTE, first_round)
     disk.discard_rows(Table.REFUSAL, first_round)
+    disk.discard_rows(Table.QUORUM_TIME, 0)  # it can name a round that this chain has yet to open
     for table in HEIGHT_TABLES:
         disk.discard_rows(table, first_height)

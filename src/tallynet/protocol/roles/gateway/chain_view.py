@@ -103,6 +103,7 @@ class ChainView:
         return statement
 
     def verify_ticket(self, ticket: Ticket) -> Member:
+        self.check_network(ticket)
         try:
             member = msgspec.msgpack.decode(ticket.authorization, type=Member)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

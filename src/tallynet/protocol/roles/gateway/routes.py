@@ -321,7 +321,14 @@ class Routes:
                 return
             payload = Payload(codec, data)
         send_receipt = partial(self._send_certificate, request)
-        self._votes.submit_vote(vote, payload, send_receipt, request.parameters.attempt)
+        self._votes.submit_vote(vote, payload, send_receipt, self._find_sent_attempt(request))
+
+    def _find_sent_attempt(self, request: _Request) -> int:
+        """A phone of 0.3.0 names none. Only a listed server has each denial since that request."""
+        if request.parameters.attempt:
+            return request.parameters.attempt
+        lists = self._history.keyring.server_lists[request.parameters.list_sequence - 1 :]
+        return 0 if all(self._index in item.servers for item in lists) else 1
 
     def _get_codec(self, vote: Vote, base_round: int) -> PayloadCodec:
         if base_round not in (0, vote.round_number - 1):
