@@ -55,7 +55,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 
 ## Possible costs
 
-- The blobs of one expired round are deleted in one commit.
 - A read of a whole tally without `partial` costs the server two copies of it.
 - `gateway import` needs one decision for each run of indices, so interleaved tickets of two cohorts take one for each phone.
 - Task files are deleted by their modification time. After a backward clock step, one may be downloaded again.
