@@ -3,6 +3,7 @@
 from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.messages.dispersal import DispersalRequest, Receipt, Receipts
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
+from tallynet.protocol.roles.leader.paced_sender import PacedSender
 from tests.protocol.support import PeerParts, build_disperser
 
 VOTE_ID = bytes(20)
@@ -34,7 +35,8 @@ def test_repeated_fragment_delays_no_other_fragment_of_its_vote():
 def test_fragments_are_requested_while_further_holders_return():
     parts = PeerParts()
     cell = parts.history.epoch.layout.cells[0]
-    tracker = DispersalTracker(parts.environment, parts.detector, 1, cell)
+    sender = PacedSender(parts.environment, parts.environment.identity.certificate)
+    tracker = DispersalTracker(parts.environment, parts.detector, sender, 1, cell)
     indices = [index for index, holder in enumerate(cell.holders) if holder > VOTER]
     present, returned, last = indices[:40], indices[40:70], indices[70]
     for index in indices[40:]:

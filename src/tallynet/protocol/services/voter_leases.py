@@ -184,6 +184,9 @@ class VoterLeases:
             return
         interval = timing.compute_renewal_interval(now - self._start_time)
         is_last = interval >= timing.heartbeat_interval_seconds
+        # The acknowledgements of the renewals can fill an uplink.
+        delay = max(map(self._detector.delays.get_overload_delay, leaders), default=0.0)
+        interval += min(delay, timing.ping_timeout_seconds)
         self._renewal_time = math.inf if is_last else now + interval
         self._clock.schedule_check(self._renewal_time)
         renewal = LeaseRenewal(self._history.height, self._index, math.ceil(interval))

@@ -36,7 +36,8 @@ from tallynet.protocol.messages.reports import (
     ClosingStage,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.placement import has_low_bandwidth
+from tallynet.protocol.placement.leader_load import compute_leader_load
+from tallynet.protocol.placement.placement import get_uplink_kbps, has_low_bandwidth
 from tallynet.protocol.placement.redundancy import compute_storage_requirement
 from tallynet.protocol.records.cell_log import (
     Admissions,
@@ -53,6 +54,7 @@ from tallynet.protocol.roles.leader.closing_policy import ClosingPolicy
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
 from tallynet.protocol.roles.leader.holder_survey import HolderSurvey
 from tallynet.protocol.roles.leader.late_voters import LateVoterNotifier
+from tallynet.protocol.roles.leader.paced_sender import PacedSender
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.leader.predecessor_watch import PredecessorWatch
 from tallynet.protocol.roles.leader.progress_announcer import ProgressAnnouncer
@@ -67,6 +69,7 @@ from tallynet.protocol.versions import VERSION_8
 # The batch interval is that of a cell of this size. A smaller one may send as many frames a second.
 FULL_HOLDER_COUNT = 96
 MIN_BATCH_INTERVAL_FRACTION = 1 / 4  # each batch also costs every holder an fsync
+LISTED_VOTER_BYTES = 3  # in a `ReceiptRequest`
 
 
 class CellLeader:
@@ -103,7 +106,11 @@ class CellLeader:
         self._has_proposal = has_proposal
         self._get_quorum_time = get_quorum_time
         self._is_first_candidate = cell.get_first_leader(epoch.height) == self._index
-        self._tracker = DispersalTracker(environment, detector, epoch.height, cell)
+        member = epoch.registry.members.get(self._index, environment.identity.certificate)
+        acceptor_count = len(cell.holders) + len(cell.other_voters)
+        self._load = compute_leader_load(acceptor_count, get_uplink_kbps(member))
+        self._sender = sender = PacedSender(environment, member)
+        self._tracker = DispersalTracker(environment, detector, sender, epoch.height, cell)
         self._log = CellReplicator(
             environment,
             detector,
@@ -114,13 +121,15 @@ class CellLeader:
             election,
             self._handle_commit,
         )
-        self._presence = VoterPresence(environment, detector, epoch, cell, leases, is_restarted)
+        self._presence = VoterPresence(
+            environment, detector, sender, epoch, cell, leases, is_restarted
+        )
         self._late_voters = LateVoterNotifier(environment, detector, epoch, cell)
         self._predecessors = PredecessorWatch(environment, detector)
         self._survey = HolderSurvey(environment, detector, cell)
         self._election = election
         self._closing = ClosingPolicy(environment, self._tracker, self._presence)
-        self._progress = ProgressAnnouncer(environment, detector, self._presence.acceptors)
+        self._progress = ProgressAnnouncer(environment, detector, sender, self._presence.acceptors)
         self._reports = ReportSender(
             environment,
             detector,
@@ -137,6 +146,7 @@ class CellLeader:
         self._takeover_time = -math.inf
         self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
         self._requested_voters: set[int] | None = None  # pending at this leader's last request
+        self._last_listed_voter = -1  # of the last request that has listed only some voters
         self._redirection_time = -math.inf  # the earliest for a request of missing fragments
 
     @property
@@ -278,6 +288,7 @@ class CellLeader:
         self._announce_progress()
 
     def check_timeouts(self) -> None:
+        self._sender.check_timeouts()
         if self._is_leader_silent():
             self._election.challenge_leader()
             self._survey.handle_silent_leader()
@@ -373,6 +384,7 @@ class CellLeader:
             return
         if self._phones.has_requests:
             interval = self._phone_batch_interval_seconds
+        interval *= max(1, self._load)
         idle_seconds = self._batch_time - max(
             self._tracker.progress_time, self._tracker.request_time
         )
@@ -390,7 +402,7 @@ class CellLeader:
             self._tracker.request_returned_fragments(proposed.admissions, is_batch_due=True)
         self._presence.share_view(self._find_answered_voters())
         if pending:
-            request = self._build_receipt_request(pending)
+            request = self._limit_request(self._build_receipt_request(pending))
             self._tracker.record_receipt_request(pending)
             for holder in self._cell.holders:
                 if holder not in self._detector.suspected:
@@ -414,6 +426,25 @@ class CellLeader:
             return ReceiptRequest(height, pending, is_compact)
         overdue = [voter for voter in pending if voter in previous]
         return ReceiptRequest(height, overdue, is_compact, includes_new=True)
+
+    def _limit_request(self, request: ReceiptRequest) -> ReceiptRequest:
+        """List as many voters as one burst can carry to all holders. The others follow in turn."""
+        max_count = self._sender.burst_bytes / LISTED_VOTER_BYTES / len(self._cell.holders)
+        batch_count = max(1, math.ceil(len(request.voters) / max_count))
+        # Except in a successor's first batches, `includes_new` covers the votes that are left out.
+        if self._is_first_candidate and not self._log.has_adopted_log:
+            batch_count_before_receipt = 1
+        else:
+            batch_count_before_receipt = batch_count
+        self._tracker.poll_delay_seconds = self._timing.batch_interval_seconds * (
+            batch_count_before_receipt * max(1, self._load) - 1
+        )
+        if batch_count == 1:
+            return request
+        last = self._last_listed_voter
+        voters = sorted(request.voters, key=lambda voter: (voter <= last, voter))[: int(max_count)]
+        self._last_listed_voter = voters[-1]
+        return replace(request, voters=voters, includes_new=True)
 
     def _is_leader_silent(self) -> bool:
         vote_count = len(self._store.fragments)

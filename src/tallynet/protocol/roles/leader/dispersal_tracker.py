@@ -20,6 +20,7 @@ from tallynet.protocol.messages.dispersal import (
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, VoteId, combine_vote_ids
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.roles.leader.paced_sender import PacedSender, Topic
 
 PROGRESS_STEP_COUNT = 8
 # If more holders lack a vote, the cause is more likely one of its delegates than their silence.
@@ -38,12 +39,18 @@ class _Receipts(Struct, gc=False):  # there is one for each vote of the height
 
 class DispersalTracker:
     def __init__(
-        self, environment: Environment, detector: FailureDetector, height: int, cell: Cell
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        sender: PacedSender,
+        height: int,
+        cell: Cell,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._detector = detector
+        self._sender = sender
         # Only the voter itself, or a holder that has received its vote, can announce a vote.
         # Fragments alone admit nothing.
         self.announced: dict[int, tuple[VoteId, int]] = {}  # voter -> (vote id, announcer)
@@ -55,6 +62,7 @@ class DispersalTracker:
         self.is_compact = True  # whether one receipt may cover several votes
         self.progress_time = -math.inf  # of the last new announcement or receipt
         self.request_time = -math.inf  # of the last request to disperse fragments again
+        self.poll_delay_seconds = 0.0  # how much later than usual it asks for a vote's receipts
         self._return_time = -math.inf  # when a holder has last joined `_returned_bitmap`
         self._height = height
         self._cell = cell
@@ -191,6 +199,7 @@ class DispersalTracker:
             if receipts.own_bitmap:
                 timeout = self._timing.ping_interval_seconds
             timeout += max(queue_delay, self._detector.delays.get_delay(announcer))
+            timeout += self.poll_delay_seconds
             is_stalled = self._clock.now > receipts.progress_time + timeout
             # The backoff starts again once many holders have returned or stored their fragments.
             counts = (len(self._unreachable), receipts.own_bitmap.bit_count())
@@ -215,7 +224,7 @@ class DispersalTracker:
                 if receipts.stall_count % 2 == 0:
                     placements |= self._find_other_holders(receipts, placements)
             request = DispersalRequest(self._height, voter, vote_id, placements, self._unreachable)
-            self._outbox.send_message(announcer, request)
+            self._sender.send_message(Topic.FRAGMENTS, voter, announcer, request)
             self.request_time = self._clock.now
 
     def record_receipt_request(self, voters: list[int]) -> None:
@@ -298,6 +307,7 @@ class DispersalTracker:
             bitmap = self._get_durable_bitmap(self._receipts[voter, vote_id])
             if bitmap.bit_count() >= self._cell.required_fragment_count:
                 self.durable[voter] = vote_id
+                self._sender.cancel_messages(Topic.FRAGMENTS, [voter])
         return voter in self.durable
 
     def _get_durable_bitmap(self, receipts: _Receipts) -> int:

@@ -6,6 +6,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.dispersal import CellView
+from tallynet.protocol.roles.leader.paced_sender import PacedSender, Topic
 
 # The first changes reach so many voters at once. A larger cell gets one in each ping interval.
 MAX_PROMPT_VOTER_COUNT = 32
@@ -13,10 +14,14 @@ MAX_PROMPT_VOTER_COUNT = 32
 
 class ProgressAnnouncer:
     def __init__(
-        self, environment: Environment, detector: FailureDetector, voters: PeerSet
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        sender: PacedSender,
+        voters: PeerSet,
     ) -> None:
         self._clock = environment.clock
-        self._outbox = environment.outbox
+        self._sender = sender
         self._timing = environment.identity.timing
         self._detector = detector
         self._voters = voters  # without the phones
@@ -26,7 +31,7 @@ class ProgressAnnouncer:
 
     def send_progress(self, voter: int) -> None:
         if self.view is not None:
-            self._outbox.send_message(voter, self.view)
+            self._sender.send_message(Topic.PROGRESS, voter, voter, self.view)
 
     def announce_progress(self, voting_time: float) -> None:
         """Tell every voter why the round is delayed. Until then, admissions carry the progress."""

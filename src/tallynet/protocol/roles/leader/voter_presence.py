@@ -15,6 +15,7 @@ from tallynet.protocol.environment.health import Disconnection
 from tallynet.protocol.messages.dispersal import AdmitRequest, CellView
 from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.roles.leader.paced_sender import PacedSender, Topic
 from tallynet.protocol.services.voter_leases import VoterLeases
 from tallynet.protocol.versions import VERSION_8
 
@@ -28,6 +29,7 @@ class VoterPresence:
         self,
         environment: Environment,
         detector: FailureDetector,
+        sender: PacedSender,
         epoch: Epoch,
         cell: Cell,
         leases: VoterLeases,
@@ -37,6 +39,7 @@ class VoterPresence:
         self._is_restarted = is_restarted
         self._clock = environment.clock
         self._outbox = environment.outbox
+        self._sender = sender
         self._settings = epoch.settings
         self._timing = timing = environment.identity.timing
         # A voter dials once its failure detector has found that its connection is broken. An idle
@@ -277,4 +280,8 @@ class VoterPresence:
         session = self._detector.get_session(peer)
         if self._views.get(peer, (initial, session)) != (absent, session):
             self._views[peer] = (absent, session)
-            self._outbox.send_message(peer, CellView(self._epoch.height, absent))
+            view = CellView(self._epoch.height, absent)
+            if peer in self._cell.rule.members:  # it shares the frame of a batch
+                self._outbox.send_message(peer, view)
+            else:
+                self._sender.send_message(Topic.ABSENCES, peer, peer, view)

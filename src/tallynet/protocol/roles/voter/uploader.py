@@ -30,8 +30,10 @@ from tallynet.protocol.placement.delegation import (
     uses_bases,
 )
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.leader_load import compute_leader_load
 from tallynet.protocol.placement.placement import (
     estimate_upload_seconds,
+    get_uplink_kbps,
     has_low_bandwidth,
 )
 from tallynet.protocol.records.cell_log import VoteId
@@ -358,6 +360,11 @@ class Uploader:
                 timeout = 0
         return is_leader_connected and self._clock.now >= self._arrival_time + timeout
 
+    def _is_slow_leader(self) -> bool:
+        cell, kbps = self._cell, get_uplink_kbps(self._member)
+        load = compute_leader_load(len(cell.holders) + len(cell.other_voters), kbps)
+        return load > 1 and cell.get_first_leader(self._height) == self._index
+
     def _iterate_delegates(self, is_small: bool) -> Iterator[int]:
         if self._delegate is not None:
             yield self._delegate
@@ -374,9 +381,11 @@ class Uploader:
                 nearest = itertools.islice(delegates, SUBSTITUTE_CHOICE_COUNT)
                 yield from sorted(nearest, key=lambda peer: -get_rate(peer).bit_length())
             yield from delegates
-        elif self._detector.delays.is_uplink_overstated and is_replicated(
-            self._slice_bytes, self._cell.slice_count
-        ):  # each declined upload of a larger vote would occupy the uplink for seconds
+        elif self._is_slow_leader() or (
+            self._detector.delays.is_uplink_overstated
+            # Each declined upload of a larger vote would occupy the uplink for seconds.
+            and is_replicated(self._slice_bytes, self._cell.slice_count)
+        ):
             yield from itertools.islice((peer for peer in delegates if peer != self._index), 2)
         elif self._index in self._disperser.get_delegates(self._slice_bytes):
             yield from itertools.islice(delegates, 0 if self._is_returned else 2)
