@@ -18,6 +18,7 @@ import numpy as np
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import QuorumRule, count_decision_quorum
 from tallynet.protocol.genesis import Settings
+from tallynet.protocol.placement.leader_load import find_slow_leaders
 from tallynet.protocol.placement.placement import (
     LARGE_FLEET_PHONE_COUNT,
     PROPOSER_COUNT,
@@ -84,6 +85,7 @@ class Cell:
     other_servers: tuple[int, ...]  # those of `other_voters` that accept connections
     demoted: PeerSet = NO_PEERS  # see `Decision.demoted`
     has_slow_parity: bool = False  # see `Placement.has_slow_parity`
+    slow_leaders: frozenset[int] = frozenset()  # see `find_slow_leaders`
     # The last result of `iterate_leaders`, by rotation. Several roles read it in every check.
     _leaders: dict[int, tuple[int, ...]] = field(default_factory=dict, init=False, repr=False)
 
@@ -127,10 +129,13 @@ class Cell:
         offset = -1 - height // HEIGHTS_PER_ROTATION
         start = self.high_bandwidth_count - self.leader_count
         reserved = rotate_items(self.holders[start : self.high_bandwidth_count], offset)
-        high_bandwidth = itertools.chain(
+        fast = [peer for peer in self.holders[:start] if peer not in self.slow_leaders]
+        candidates = itertools.chain(
             sorted(reserved, key=self.slow_holders.__contains__),
-            rotate_items(self.holders[:start], offset),
+            rotate_items(fast, offset),
+            filter(self.slow_leaders.__contains__, self.holders[:start]),
         )
+        high_bandwidth = iter(sorted(candidates, key=self.slow_leaders.__contains__))
         yield from itertools.islice(high_bandwidth, 1)
         yield from self._alternate_holders(high_bandwidth, 0)
         yield from self.other_servers
@@ -253,6 +258,7 @@ class LazyCells:
             tuple(peer for peer in others if peer in placement.servers),
             self._demoted,
             placement.has_slow_parity(holders),
+            find_slow_leaders(placement, holders, len(holders) + len(others)),
         )
 
 

@@ -129,7 +129,8 @@ class Uploader:
         if not is_hedged:
             self._check_connection()
         candidates = self._iterate_delegates(is_small)
-        delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
+        wait_start = self._upload_time if is_hedged and not self._has_delegate_survived() else None
+        delegate = self._detector.select_peer(candidates, wait_start)
         assert delegate is not None  # the last candidate is this peer
         for holder in self._awaited_holders if delegate == self._index else ():
             self._detector.watch_peer(holder)
@@ -323,6 +324,11 @@ class Uploader:
         if any(detector.get_heard_time(peer) > self._stall_time for peer in others):
             detector.record_stall(delegate)
         self._clock.schedule_check(now + self._timing.tick_interval_seconds / 4)
+
+    def _has_delegate_survived(self) -> bool:
+        """Then it has dispersed the vote, or has a backlog, to which a hedge would only add."""
+        time = self._arrival_time + self._timing.pull_delay_seconds
+        return self._delegate is not None and self._detector.was_heard_since(self._delegate, time)
 
     def _has_delegate_returned(self) -> bool:
         """Only the first two count: the first holder to return is the leader, for all voters."""
