@@ -114,6 +114,7 @@ class CellLeader:
         self._log = CellReplicator(
             environment,
             detector,
+            sender,
             random,
             epoch.height,
             cell,
@@ -156,6 +157,10 @@ class CellLeader:
     @property
     def _is_blocked(self) -> bool:
         return self._is_voting and self._log.is_blocked and not self._get_committed()[1]
+
+    @property
+    def _is_successor(self) -> bool:
+        return self._log.has_adopted_log or not self._is_first_candidate
 
     @property
     def _is_stalled(self) -> bool:
@@ -416,10 +421,9 @@ class CellLeader:
         """
         previous, self._requested_voters = self._requested_voters, set(pending)
         height, is_compact = self._epoch.height, self._tracker.is_compact
-        is_first = self._is_first_candidate and not self._log.has_adopted_log
         if (
             previous is None
-            or not is_first
+            or self._is_successor
             or self._detector.has_outage
             or self._phones.has_requests
         ):
@@ -431,14 +435,11 @@ class CellLeader:
         """List as many voters as one burst can carry to all holders. The others follow in turn."""
         max_count = self._sender.burst_bytes / LISTED_VOTER_BYTES / len(self._cell.holders)
         batch_count = max(1, math.ceil(len(request.voters) / max_count))
-        # Except in a successor's first batches, `includes_new` covers the votes that are left out.
-        if self._is_first_candidate and not self._log.has_adopted_log:
-            batch_count_before_receipt = 1
-        else:
-            batch_count_before_receipt = batch_count
-        self._tracker.poll_delay_seconds = self._timing.batch_interval_seconds * (
-            batch_count_before_receipt * max(1, self._load) - 1
-        )
+        # `includes_new` covers the other votes, unless a predecessor has got their receipts.
+        interval_count = max(1, self._load) * (batch_count if self._is_successor else 1)
+        self._tracker.poll_delay_seconds = (
+            interval_count - 1
+        ) * self._timing.batch_interval_seconds
         if batch_count == 1:
             return request
         last = self._last_listed_voter
@@ -520,9 +521,8 @@ class CellLeader:
         pending = self._list_pending_voters()
         missing = (self._presence.acceptors & self._unlisted) - proposed.voters
         missing -= PeerSet.from_indices(batch)
-        is_successor = self._log.has_adopted_log or not self._is_first_candidate
         is_close = is_complete or self._closing.should_close(
-            missing, pending, self._voting_time, is_successor
+            missing, pending, self._voting_time, self._is_successor
         )
         if is_close or (batch and (is_due or not pending)):
             if is_close and not is_complete:

@@ -31,6 +31,7 @@ from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.ballots import Ballots
 from tallynet.protocol.replication.election import Election
+from tallynet.protocol.roles.leader.paced_sender import PacedSender, Topic
 
 
 class CellReplicator:
@@ -38,6 +39,7 @@ class CellReplicator:
         self,
         environment: Environment,
         detector: FailureDetector,
+        sender: PacedSender,
         random: Random,
         height: int,
         cell: Cell,
@@ -49,6 +51,7 @@ class CellReplicator:
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._detector = detector
+        self._sender = sender
         self.committed = CellState()
         self.proposed: CellState | None = None  # the state after all entries; None before phase 1
         self._height = height
@@ -117,6 +120,7 @@ class CellReplicator:
 
     def stop_leading(self) -> None:
         self._leader, self.proposed = None, None
+        self._sender.cancel_messages(Topic.LOG, self._cell.holders)
 
     def handle_reply(self, sender: int, message: CellReply) -> None:
         leader, reply = self._leader, message.reply
@@ -134,6 +138,8 @@ class CellReplicator:
             previous_length, self._lengths[sender] = self._lengths.get(sender, -1), reply.length
             if reply.length > previous_length:
                 self._progress_time = self._clock.now
+                if reply.length == len(leader.entries):
+                    self._sender.cancel_messages(Topic.LOG, [sender])
             elif self.has_adopted_log and not reply.length:  # the holder's own log differs
                 self._repeat_request(leader, sender)
             self._check_quorums(leader)
@@ -177,7 +183,8 @@ class CellReplicator:
             if leader.entries:
                 self._outbox.count_mark(Mark.CELL_LOG_RESENT)
                 request = leader.build_accept(length or 0)
-            self._send_request(holder, request, len(leader.entries))
+            self._sent[holder] = (self._detector.get_session(holder), len(leader.entries))
+            self._sender.send_message(Topic.LOG, holder, holder, CellRequest(self._height, request))
 
     def _send_request(self, holder: int, request: AcceptorRequest, log_length: int) -> None:
         self._sent[holder] = (self._detector.get_session(holder), log_length)

@@ -1,4 +1,4 @@
-"""Limits the messages that a cell's leader sends to each voter to a fraction of its uplink.
+"""Limits a cell leader's messages to voters, and its repetitions, to a fraction of its uplink.
 
 They go out over many connections, so TCP does not limit their sum. A burst that overflows the
 uplink's queue stalls the connections to the holders. The leader then suspects those, which causes
@@ -30,6 +30,7 @@ class Topic(enum.Enum):
     FRAGMENTS = enum.auto()
     ABSENCES = enum.auto()
     PROGRESS = enum.auto()
+    LOG = enum.auto()
 
 
 class PacedSender:
@@ -42,17 +43,17 @@ class PacedSender:
         self.burst_bytes = max(MIN_BURST_BYTES, BURST_SECONDS * self._bytes_per_second)
         self._burst_seconds = max(BURST_SECONDS, MIN_BURST_BYTES / self._bytes_per_second)
         self._idle_time = -math.inf  # when the budget has covered all sent messages
-        # By topic and voter: the recipient and the message. The topics take turns.
+        # By topic and subject, which is a voter or a holder: the recipient and the message. The topics take turns.
         self._queues: dict[Topic, dict[int, tuple[int, Message]]] = {}
 
-    def send_message(self, topic: Topic, voter: int, recipient: int, message: Message) -> None:
-        self._queues.setdefault(topic, {})[voter] = (recipient, message)
+    def send_message(self, topic: Topic, subject: int, recipient: int, message: Message) -> None:
+        self._queues.setdefault(topic, {})[subject] = (recipient, message)
         self.check_timeouts()
 
-    def cancel_messages(self, topic: Topic, voters: Iterable[int]) -> None:
+    def cancel_messages(self, topic: Topic, subjects: Iterable[int]) -> None:
         if (queue := self._queues.get(topic)) is not None:
-            for voter in voters:
-                queue.pop(voter, None)
+            for subject in subjects:
+                queue.pop(subject, None)
             if not queue:
                 del self._queues[topic]
 
