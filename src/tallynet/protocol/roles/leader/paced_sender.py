@@ -43,7 +43,7 @@ class PacedSender:
         self.burst_bytes = max(MIN_BURST_BYTES, BURST_SECONDS * self._bytes_per_second)
         self._burst_seconds = max(BURST_SECONDS, MIN_BURST_BYTES / self._bytes_per_second)
         self._idle_time = -math.inf  # when the budget has covered all sent messages
-        # By topic and subject, which is a voter or a holder: the recipient and the message. The topics take turns.
+        # By topic and by voter or holder: the recipient and the message. The topics take turns.
         self._queues: dict[Topic, dict[int, tuple[int, Message]]] = {}
 
     def send_message(self, topic: Topic, subject: int, recipient: int, message: Message) -> None:
