@@ -4,8 +4,13 @@ import shutil
 
 import pytest
 
+from tallynet.client import Client
+from tallynet.cluster.key_orders import submit_orders
 from tallynet.cluster.ledger import read_ledger
+from tallynet.cluster.recovery import recover_network
 from tallynet.embedding import EmbeddedPeer
+from tallynet.errors import OperatorError
+from tallynet.runtime.api.diagnosis import HEALTHY_CAUSES
 from tallynet.runtime.limits import TransportLimits
 from tests.cli.membership import create_request
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command, wait_until
@@ -37,13 +42,13 @@ def list_key_orders(network):
     return run_command("keys", "list", network.directory, "--peer", network.get_path(0))
 
 
-def restore_and_recover(network, tmp_path):
+def restore_and_recover(network, tmp_path, exit_code=0):
     network.stop_peers(SERVERS)
     for index in SERVERS:
         backup_path = tmp_path / "backup" / str(index) / "state"
         restore_path(backup_path, network.get_path(index) / "state", is_in_place=False)
     network.start_peers(SERVERS, is_ready=False)
-    return network.recover(0, "--after-round=1")
+    return network.recover(0, "--after-round=1", exit_code=exit_code)
 
 
 def test_signing_continues_after_a_recovery_has_abandoned_a_merged_order(network, tmp_path):
@@ -82,6 +87,63 @@ def test_recovery_repeats_or_names_a_reverted_removal(network, tmp_path, is_merg
 
     assert network.clients[0].get_members().removed == [3] * is_merged
     assert ("the removal of peer 3 is signed, but is in no decision" in output) != is_merged
+
+
+def test_failed_server_list_does_not_skip_a_reverted_removal(network, tmp_path, monkeypatch):
+    """admin-3."""
+
+    def refuse_list(*_):
+        raise OperatorError("the list has failed")
+
+    submit_change(network, tmp_path, "membership", "revoke", 3)
+    list_key_orders(network)
+    monkeypatch.setattr("tallynet.cli.recover.publish_recovery", refuse_list)
+
+    output = restore_and_recover(network, tmp_path, exit_code=1)
+
+    assert "the list has failed" in output
+    assert network.clients[0].get_members().removed == [3]
+
+
+def sign_unsubmitted_settings(network, monkeypatch):
+    arguments = ("settings", "set", network.directory, network.get_path(0), "--retained-rounds=1")
+    with monkeypatch.context() as patch:
+        patch.setattr(Client, "submit_key_orders", lambda *_: None)
+        run_command(*arguments, "--timeout=0.1", exit_code=1)
+    return read_ledger(network.directory).pending_orders
+
+
+def test_withdrawn_order_in_a_survivors_memory_never_applies(network, monkeypatch):
+    """admin-1."""
+    orders, client = sign_unsubmitted_settings(network, monkeypatch), network.clients[0]
+    network.stop_peers([1, 2])
+    client.submit_key_orders(orders)
+    wait_until(lambda: client.get_status().cause not in HEALTHY_CAUSES)
+
+    output = network.recover(0, "--lost=1", "--lost=2", "--after-round=1")
+
+    wait_until(lambda: client.get_status().key_sequence >= orders[-1].sequence)
+    assert "withdraws" in output and "not withdrawn" not in output
+    assert not client.get_settings().orders
+    assert "withdrawal of settings orders" in list_key_orders(network)
+
+
+def test_recovery_names_an_order_that_it_could_not_withdraw(network, monkeypatch):
+    """admin-1. The quorum returns, and records the order, before the recovery's ballot."""
+    orders, client = sign_unsubmitted_settings(network, monkeypatch), network.clients[0]
+    network.stop_peers([1, 2])
+    wait_until(lambda: client.get_status().cause not in HEALTHY_CAUSES)
+
+    def record_orders_first(*arguments):
+        network.start_peers([1, 2])
+        submit_orders(client, orders, HANG_TIMEOUT_SECONDS)
+        return recover_network(*arguments)
+
+    monkeypatch.setattr("tallynet.cli.recover.recover_network", record_orders_first)
+
+    output = network.recover(0, "--after-round=1")
+
+    assert "they are not withdrawn: retained_round_count = 1." in output
 
 
 def sign_and_install_certificate(directory, request_path):

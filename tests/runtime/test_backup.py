@@ -39,6 +39,11 @@ def peer_path(create_stopped_cluster, tmp_path, monkeypatch):
     return cluster.get_peer_directory(cluster.peers[0])
 
 
+def write_phone_state(path):
+    directory = PhoneDirectory(path)
+    directory.write_state(directory.load_phone(None)[1])
+
+
 @contextlib.contextmanager
 def open_peer(path):
     directory = load_peer_directory(path)
@@ -258,15 +263,11 @@ def test_backup_of_a_phone_has_all_of_its_files(tmp_path, has_config):
     sizes = ("--probes", 4, "--classes", 10)
     run_command("cluster", "init", tmp_path / "network", "--roster", roster_path, *sizes)
     path = tmp_path / "network/peers/0002"
+    write_phone_state(path)
     if not has_config:
         (path / "peer.json").unlink()
     (path / "state/labels").mkdir()
-    for name in (
-        "state/phone.bin",
-        "state/labels/1.npz",
-        "state/task-00",
-        "newest_server_list.bin",
-    ):
+    for name in ("state/labels/1.npz", "state/task-00", "newest_server_list.bin"):
         (path / name).write_text(name)
 
     run_command("peer", "backup", path, tmp_path / "backup")
@@ -275,6 +276,22 @@ def test_backup_of_a_phone_has_all_of_its_files(tmp_path, has_config):
         return {p.relative_to(root): p.read_bytes() for p in root.rglob("*") if p.is_file()}
 
     assert read_files(tmp_path / "backup") == read_files(path)
+
+
+@pytest.mark.parametrize(
+    ("index", "name"), [(0, "gateway.key"), (1, "ticket.bin"), (1, "state/phone.bin")]
+)
+def test_backup_fails_if_a_file_that_no_start_repairs_is_damaged(tmp_path, index, name):
+    """admin-2."""
+    with create_network(tmp_path / "network", 1, 1) as network:
+        write_phone_state(network.get_path(1))
+        peer_path = network.get_path(index)
+    (path := peer_path / name).write_bytes(path.read_bytes()[:40])
+
+    output = run_command("peer", "backup", peer_path, tmp_path / "backup", exit_code=1)
+
+    assert name in output
+    assert not (tmp_path / "backup").exists()
 
 
 @run_async

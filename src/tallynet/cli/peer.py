@@ -61,9 +61,11 @@ def write_backup(peer_directory: Path, output_directory: Path) -> None:
 
     The copy has the peer's private key. It counts as a lost disk when it is restored.
     """
-    # This module imports NumPy, which `peer run` configures first.
+    # These modules import NumPy, which `peer run` configures first.
+    from tallynet.phone.directory import verify_phone_files
     from tallynet.runtime.backup import back_up_peer
 
+    verify_phone_files(peer_directory)
     back_up_peer(peer_directory, output_directory)
     click.echo(f"Backed up {peer_directory} to {output_directory}.")
 

@@ -1,6 +1,7 @@
 """`tallynet cluster recover`."""
 
-from collections.abc import Collection
+import contextlib
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 import click
@@ -22,6 +23,7 @@ from tallynet.cluster.recovery import (
     repeat_reverted_removals,
     repeat_revocation,
     require_key_orders,
+    select_recorded_orders,
     select_unremoved_peers,
     withdraw_doubtful_orders,
 )
@@ -88,7 +90,8 @@ def recover_without_quorum(
             f"and members that no remaining peer has are reverted.{removal}"
             f"{_describe_doubtful_orders(doubtful)} To accept that, add --after-round {last_round}"
         )
-    if doubtful and (first_status.state != "ready" or first_status.cause not in HEALTHY_CAUSES):
+    is_withdrawing = first_status.state != "ready" or first_status.cause not in HEALTHY_CAUSES
+    if doubtful and is_withdrawing:
         _withdraw_orders(directory, doubtful, first_status)
     ended_heights = recover_network(directory, client, lost_peers, timeout)
     # Even a proposal that the survivors have adopted can differ from one that lost peers chose.
@@ -100,23 +103,52 @@ def recover_without_quorum(
     if not unremoved:
         click.echo(_describe_outcome(client, status, ended_heights))
     heights = ended_heights if ballot_heights is None else ballot_heights
-    is_published = _publish_list(directory, client, heights, timeout)
-    require_key_orders(directory, client)
-    _restore_overtaken_orders(directory, client, ledger, timeout)
-    if unremoved and (ended_heights or is_published):  # an adopted proposal has no removals
-        raise OperatorError(
-            f"the network has a quorum again, but has not removed {format_peers(unremoved)}; "
-            "finish with `tallynet membership revoke --confirm-loss` and `membership submit`"
-        )
-    if unremoved:
+    errors: list[str] = []
+    is_published = True
+    with _collect_error(errors):
+        is_published = _publish_list(directory, client, heights, timeout)
+    with _collect_error(errors):
+        if is_withdrawing:
+            _report_recorded_orders(select_recorded_orders(directory, client, doubtful))
+        require_key_orders(directory, client)
+        _restore_overtaken_orders(directory, client, ledger, timeout)
+    if unremoved and not (ended_heights or is_published or errors):
         raise OperatorError(
             "nothing was changed, since the network has a quorum; remove peers with "
             "`tallynet membership revoke`"
         )
-    if missing := repeat_reverted_removals(directory, client, timeout):
+    if unremoved:  # an adopted proposal has no removals
+        errors.append(
+            f"the network has a quorum again, but has not removed {format_peers(unremoved)}; "
+            "finish with `tallynet membership revoke --confirm-loss` and `membership submit`"
+        )
+    with _collect_error(errors):
+        if missing := repeat_reverted_removals(directory, client, timeout):
+            click.echo(
+                f"Warning: the removal of {format_peers(missing)} is signed, but is in no "
+                "decision. If the network had accepted it, repeat `tallynet membership revoke` "
+                "and `submit`.",
+                err=True,
+            )
+    if errors:
+        raise OperatorError("\nAlso, ".join(errors))
+
+
+@contextlib.contextmanager
+def _collect_error(errors: list[str]) -> Iterator[None]:
+    """Each step repairs another effect of the restore, so a failed one must not skip the rest."""
+    try:
+        yield
+    except OperatorError as error:
+        errors.append(str(error))
+
+
+def _report_recorded_orders(orders: list[KeyOrder]) -> None:
+    if orders:
         click.echo(
-            f"Warning: the removal of {format_peers(missing)} is signed, but is in no decision. If "
-            "the network had accepted it, repeat `tallynet membership revoke` and `submit`.",
+            "Warning: the peers had already accepted these settings, so they are not withdrawn: "
+            f"{'; '.join(map(_describe_order, orders))}. To undo them, run `tallynet settings set` "
+            "before the open round ends.",
             err=True,
         )
 

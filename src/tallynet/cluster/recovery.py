@@ -27,6 +27,8 @@ from tallynet.runtime.api.bodies import RecoveryRequest
 from tallynet.runtime.directory import read_genesis
 from tallynet.runtime.files import lock_directory
 
+WITHDRAWAL_KEY = bytes(32)  # no key has it, so its revocation only consumes a sequence
+
 
 def recover_network(
     directory: Path, client: Client, lost_peers: Iterable[int], timeout_seconds: float
@@ -40,8 +42,9 @@ def recover_network(
     if status.genesis_digest != keyring.genesis_digest.hex():
         raise OperatorError(f"the peer at {client.api_url} belongs to another network")
     removals = [sign_as_operator(directory, Removal(index)) for index in indices]
-    (ledger := read_ledger(directory)).withdraw_doubtful_orders(status.key_sequence)
-    key_orders = ledger.build_keyring(keyring).orders
+    key_orders = (
+        _build_recovery_ledger(directory, status.key_sequence).build_keyring(keyring).orders
+    )
     height = status.undecided_height
     while True:
         order = sign_as_operator(directory, RecoveryOrder(height, status.peer, indices))
@@ -58,8 +61,27 @@ def recover_network(
 def withdraw_doubtful_orders(directory: Path, recorded_sequence: int) -> None:
     """Otherwise the recovery's server list, or any later order, would take them along."""
     with lock_directory(directory):
-        (ledger := read_ledger(directory)).withdraw_doubtful_orders(recorded_sequence)
-        write_ledger(directory, ledger)
+        write_ledger(directory, _build_recovery_ledger(directory, recorded_sequence))
+
+
+def _build_recovery_ledger(directory: Path, recorded_sequence: int) -> Ledger:
+    """Return the ledger without its doubtful orders, and with an order that overtakes them all.
+
+    A running peer or a file can still have one, and its signature stays valid.
+    """
+    doubtful = (ledger := read_ledger(directory)).withdraw_doubtful_orders(recorded_sequence)
+    sequence = max((order.sequence for order in doubtful), default=0)
+    if sequence > ledger.build_keyring(Keyring.from_genesis(read_genesis(directory))).sequence:
+        order = KeyOrder(sequence, "revoke", WITHDRAWAL_KEY)
+        ledger.pending_orders.append(sign_as_operator(directory, order))
+    return ledger
+
+
+def select_recorded_orders(
+    directory: Path, client: Client, orders: list[KeyOrder]
+) -> list[KeyOrder]:
+    recorded = read_network_keyring(read_genesis(directory), client).orders if orders else ()
+    return [order for order in orders if order in recorded]
 
 
 def has_recovery_decision(client: Client, first_height: int) -> bool:

@@ -63,7 +63,7 @@ class PhoneDirectory:
         self.host = member.host if member else ""
         self._authorization = msgspec.msgpack.encode(member) if member and member.signature else b""
         if is_existing_path(path / TICKET_NAME):
-            self.index = self._read_ticket()[1].voter
+            self.index = _read_ticket(self.path, self._key)[1].voter
         elif member is not None and member.is_intermittent:
             self.index = member.index
             self.registration = KeyRegistration(load_peer_directory(path), self._key.public_key)
@@ -111,7 +111,9 @@ class PhoneDirectory:
         network_id = state.server_list.network_id
         shipped_list = state.fetched_list or state.server_list
         if self.registration is None:
-            encoded_ticket, ticket = self._read_ticket()  # it may have been issued again
+            encoded_ticket, ticket = _read_ticket(
+                self.path, self._key
+            )  # it may have been issued again
             with contextlib.suppress(OperatorError):  # the state has a list too
                 shipped_list = self._read_shipped_list()
         else:
@@ -172,19 +174,28 @@ class PhoneDirectory:
             import_peer_database(self.registration.directory, state)
         return state
 
-    def _read_ticket(self) -> tuple[bytes, Ticket]:
-        path = self.path / TICKET_NAME
-        encoded, ticket = parse_file(path, lambda content: (content, Ticket.decode_record(content)))
-        if ticket.public_key != self._key.public_key:
-            raise OperatorError(f"{path} is for another key than {KEY_NAME}")
-        return encoded, ticket
-
     def _read_shipped_list(self) -> ServerList:
         shipped_list = parse_file(self.path / SERVER_LIST_NAME, _decode_server_list)
-        if shipped_list.network_id != self._read_ticket()[1].network_id:
+        if shipped_list.network_id != _read_ticket(self.path, self._key)[1].network_id:
             message = f"{self.path / TICKET_NAME} is of another network than the server list"
             raise OperatorError(message)
         return shipped_list
+
+
+def verify_phone_files(path: Path) -> None:
+    """Raise if the ticket or the state in `path` is damaged. A visit repairs neither."""
+    if is_existing_path(path / TICKET_NAME):
+        _read_ticket(path, derive_signing_key((path / KEY_NAME).read_bytes()))
+    if is_existing_path(path / PHONE_STATE_NAME):
+        read_state(path / PHONE_STATE_NAME)
+
+
+def _read_ticket(directory: Path, key: SigningKey) -> tuple[bytes, Ticket]:
+    path = directory / TICKET_NAME
+    encoded, ticket = parse_file(path, lambda content: (content, Ticket.decode_record(content)))
+    if ticket.public_key != key.public_key:
+        raise OperatorError(f"{path} is for another key than {KEY_NAME}")
+    return encoded, ticket
 
 
 def _is_later(server_list: ServerList, other: ServerList) -> bool:

@@ -40,6 +40,8 @@ from tallynet.runtime.files import (
     create_file,
     stage_directory,
 )
+from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME
+from tallynet.runtime.gateway.tls import load_tls_context
 from tallynet.runtime.rollback_markers import COMMITS_NAME
 from tallynet.runtime.state_directory import QUARANTINE_NAME
 from tallynet.runtime.storage import Storage
@@ -62,6 +64,8 @@ def back_up_peer(peer_path: Path, output_directory: Path) -> None:
     if output_directory.resolve().is_relative_to(state_path.resolve()):
         raise OperatorError(f"{output_directory} is in {state_path}; expected a path outside it")
     owner = None if TICKET_NAME in names and CONFIG_NAME not in names else _find_owner(peer_path)
+    if TLS_CERTIFICATE_NAME in names:
+        load_tls_context(peer_path)
     source = state_path / DATABASE_NAME
     with stage_directory(output_directory) as staging_path:
         try:
