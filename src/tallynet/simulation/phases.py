@@ -199,12 +199,15 @@ class Phases:
         simulation.nodes[peer].start_process()
 
     def _find_undecidable_height(self) -> int | None:
-        """Return a height that the core has yet to pass, and for which it is no quorum."""
+        """Return a height that the core has yet to pass, and for which it is no quorum.
+
+        A phone has no decision that the acceptors could learn from it.
+        """
         simulation = self._simulation
         known_heights = (
             simulation.chain.observe_process(process)
             for peer in self._core & simulation.registered
-            if (process := simulation.nodes[peer].process) is not None
+            if (process := simulation.nodes[peer].process) is not None and process.phone is None
         )
         heights = range(simulation.chain.epoch.height, max(known_heights, default=1) - 1, -1)
         height = next((h for h in heights if not self._bounds.can_decide(self._core, h)), None)
