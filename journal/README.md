@@ -415,12 +415,13 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-901: a round with a connected quorum waited for half of the servers without limit](bugs/hang-901-recovered-vote-waits-for-most-servers.md)
 - [hang-902: a holder that the polls reached through a relay counted as tunneled](bugs/hang-902-polled-holder-counts-as-tunneled.md)
 - [hang-903: a server in a crash loop keeps a round on thin links undecided](bugs/hang-903-crash-loop-outlasts-the-round.md)
-- [hang-906: the simulator wiped three of five acceptors, and expected a decision](bugs/hang-906-chosen-checkpoint-that-nobody-learns.md)
+- [hang-906: the simulator expected a decision beyond the bounds for wiped disks](bugs/hang-906-chosen-checkpoint-that-nobody-learns.md)
 - [hang-908: the admissions stop in a first round with few servers (open)](bugs/hang-908-admissions-stop-with-few-servers.md)
 - [hang-931: a silent mass loss passes for congestion](bugs/hang-931-mass-loss-passes-for-congestion.md)
 - [hang-932: a leader waits up to 6 s longer for a voter whose delegate it was](bugs/hang-932-former-delegate-waits-for-a-lost-voter.md)
 - [hang-941: a holder behind the tunnel prevented the abort for data that the tunnel does not fetch](bugs/hang-941-tunnel-hides-a-loss-that-it-cannot-repair.md)
 - [hang-942: a round with enough listed votes waited 960 s for a holder that could not decide](bugs/hang-942-listed-quorum-waits-for-a-holder-that-cannot-decide.md)
+- [hang-943: listed votes waited for the tally's timeout if only a relay reached their holders](bugs/hang-943-polled-holder-that-no-executor-reaches.md)
 - [history-1, gateway-4: a new proposer closed the round without a running phone](bugs/history-1-new-proposer-omits-running-phone.md)
 - [history-2: a vector that got 409 was counted after a delayed request](bugs/history-2-refused-vector-counts-after-a-delayed-request.md)
 - [history-3: a second recovery named too late a round](bugs/history-3-second-recovery-names-too-late-a-round.md)

@@ -1,10 +1,12 @@
 """Released votes count if the network reaches their holders only through another peer."""
 
+import pytest
 from msgspec.structs import replace
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.inventory import InventoryReply, SealedMessage
-from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
+from tallynet.protocol.messages.tallying import FragmentsReply, TaskRequest, TaskResult
 from tallynet.runtime.keys import derive_tunnel_key, generate_peer_key
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -14,6 +16,7 @@ from tests.simulation.support import (
     list_abort_reasons,
     list_recovered_voters,
     record_messages,
+    request_checkpoint,
     run_round,
     start_fleet,
     start_peers,
@@ -165,3 +168,26 @@ def test_lost_tunnel_request_delays_the_round_by_under_a_minute():
     simulation.wait_for_round(2, 600)
 
     assert simulation.scheduler.now - start_time < 60
+
+
+@pytest.mark.parametrize("relay", [1, 9])
+def test_listed_votes_whose_holders_only_a_relay_reaches_cost_no_tally_timeout(relay):
+    """hang-943"""
+    simulation, _, phones = start_fleet(12, 4, 12, holders_per_cell=3)
+    cell = simulation.chain.epoch.layout.get_cell(phones[0])
+    voters = {phone for phone in phones if phone in cell.voters}
+    others = set(range(phones[0])) - set(cell.holders)
+    admit_votes(simulation, voters)
+    simulation.stop_peers(phones)
+    simulation.network.lost_types = {TaskRequest}  # so that no sum replaces the listed votes
+    request_checkpoint(simulation)
+    simulation.scheduler.advance_time(1)
+    cut = cut_links(simulation, cell.holders, others)
+    submit_votes(simulation, others)
+    simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
+
+    cut.destinations -= PeerSet.from_index(relay)
+    simulation.scheduler.advance_time(15)
+    simulation.network.lost_types = set()
+
+    assert simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted.keys() >= voters | others

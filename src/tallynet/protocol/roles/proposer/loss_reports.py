@@ -9,6 +9,7 @@ from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import Outcome, classify_failure
 from tallynet.protocol.messages.reports import InputLost
+from tallynet.protocol.records.ledger import Ledger
 
 
 class LossKind(enum.Enum):
@@ -25,6 +26,11 @@ class Loss(NamedTuple):
     cell_index: int
     voter: int | None
 
+    def is_recovered(self, ledger: Ledger) -> bool:
+        return any(
+            item.height == self.height and self.voter in item.vote_ids for item in ledger.batches
+        )
+
     def describe_votes(self) -> str:
         if self.voter is None:
             return f"no reachable peer has the closed set of cell {self.cell_index}"
@@ -36,10 +42,11 @@ class LossReports:
         self._clock = environment.clock
         self._timing = environment.identity.timing
         self._height = epoch.height
-        self._released_heights = epoch.ledger.released.keys()
+        self._ledger = epoch.ledger
         self._responders = epoch.registry.acceptors  # of the last complete poll
         self._tunneled = NO_PEERS  # it has missed them, but they answer through another peer
         self._times: dict[Loss, float] = {}  # of the last report
+        self._start_times: dict[tuple[int, int], float] = {}  # by height and cell, without a gap
         self.refuted = NO_PEERS  # the silent sources that have answered a later poll
 
     @property
@@ -63,6 +70,10 @@ class LossReports:
         loss = Loss(
             LossKind.SUM if message.is_sum else kind, message.silent_sources, *cell, message.voter
         )
+        if loss.kind is LossKind.VOTES and not any(
+            (item.height, item.cell_index) == cell for item in self.list_losses(loss.kind)
+        ):
+            self._start_times[cell] = self._clock.now
         self._times = self._list_reports() | {loss: self._clock.now}
         self._clock.schedule_tick()  # the proposer may be idle
 
@@ -95,8 +106,15 @@ class LossReports:
         return max(map(self._times.__getitem__, self.list_proven_losses(kind)), default=-math.inf)
 
     def _find_available(self, loss: Loss) -> PeerSet:
-        """The tunnel fetches no closed set, no blob, and no vote of a height without a release."""
-        is_tunneled = loss.voter is not None and loss.height in self._released_heights
+        """The tunnel fetches no closed set, no blob, and no vote of a height without a release.
+
+        A poll can also reach a source that no executor reaches, and only a release opens a tunnel.
+        """
+        if loss.kind is LossKind.VOTES and not loss.is_recovered(self._ledger):
+            start_time = self._start_times[loss.height, loss.cell_index]
+            if self._clock.now >= start_time + self._timing.failover_timeout_seconds:
+                return NO_PEERS
+        is_tunneled = loss.voter is not None and loss.height in self._ledger.released
         return self.reachable if is_tunneled else self._responders
 
     def _list_reports(self) -> dict[Loss, float]:

@@ -80,7 +80,7 @@ def _find_futile_voters(
 
     A report names one vote. If too few holders have answered, it applies to the whole cell.
     """
-    if loss.voter is None or not _has_recovered_vote(ledger.batches, loss):
+    if loss.voter is None or not loss.is_recovered(ledger):
         return NO_PEERS
     layout, silent = history.load_released_layout(loss.height), _find_silent_holders(history, loss)
     if (cell := layout.get_cell(loss.voter)) is None:
@@ -121,7 +121,3 @@ def _is_holder(history: History, loss: Loss, voter: int) -> bool:
         return False
     cell = history.load_released_layout(loss.height).get_cell(voter)
     return cell is not None and voter in cell.rule.members
-
-
-def _has_recovered_vote(batches: Iterable[Batch], loss: Loss) -> bool:
-    return any(batch.height == loss.height and loss.voter in batch.vote_ids for batch in batches)
