@@ -191,6 +191,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [admin-1: a settings order that a recovery had withdrawn applied afterwards](bugs/admin-1-withdrawn-order-applies-after-a-recovery.md)
 - [admin-2: a backup accepted a damaged phone state or TLS key](bugs/admin-2-backup-copies-damaged-phone-state.md)
 - [admin-3: a recovery whose server list failed left a removed phone registered](bugs/admin-3-failed-list-skips-reverted-removals.md)
+- [admin-4: a refused recovery deleted an applied settings order from the ledger](bugs/admin-4-refused-recovery-changes-the-ledger.md)
 - [answers-1: a counted vote of an old round got `round_closed`](bugs/answers-1-counted-vote-of-an-old-round-is-closed.md)
 - [answers-2: after a lost disk, 200 or `already_voted` became `round_closed`](bugs/answers-2-lost-disk-changes-the-answer.md)
 - [answers-3: an unlisted gateway admitted a denied vector of a phone of 0.3.0](bugs/answers-3-unlisted-gateway-admits-a-denied-vector.md)

@@ -10,7 +10,7 @@ A recovery submitted every order of the ledger, which recorded no verdicts.
 
 ## Fix
 
-The ledger records which settings orders a `Final` has applied. Of those that the restored chain lacks, a recovery submits only these. It withdraws the others from the ledger before its first order, and names them, also in its dry run.
+The ledger records which settings orders a `Final` has applied. Of those that the restored chain lacks, a recovery submits only these. It [withdraws](admin-1-withdrawn-order-applies-after-a-recovery.md) the others, and names them, also in its dry run.
 
 Omitting only the orders that were seen refused would not do: a ledger sees a verdict only at the operator's next command, and in the tester's case there was none.
 

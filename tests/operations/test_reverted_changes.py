@@ -7,7 +7,6 @@ import pytest
 from tallynet.client import Client
 from tallynet.cluster.key_orders import submit_orders
 from tallynet.cluster.ledger import read_ledger
-from tallynet.cluster.recovery import recover_network
 from tallynet.embedding import EmbeddedPeer
 from tallynet.errors import OperatorError
 from tallynet.runtime.api.diagnosis import HEALTHY_CAUSES
@@ -129,21 +128,35 @@ def test_withdrawn_order_in_a_survivors_memory_never_applies(network, monkeypatc
 
 
 def test_recovery_names_an_order_that_it_could_not_withdraw(network, monkeypatch):
-    """admin-1. The quorum returns, and records the order, before the recovery's ballot."""
+    """admin-1. As with an adopted proposal, the height ends with the order."""
     orders, client = sign_unsubmitted_settings(network, monkeypatch), network.clients[0]
     network.stop_peers([1, 2])
     wait_until(lambda: client.get_status().cause not in HEALTHY_CAUSES)
 
-    def record_orders_first(*arguments):
+    def record_orders(*_):
+        height = client.get_status().undecided_height
         network.start_peers([1, 2])
         submit_orders(client, orders, HANG_TIMEOUT_SECONDS)
-        return recover_network(*arguments)
+        return range(height, client.get_status().undecided_height)
 
-    monkeypatch.setattr("tallynet.cli.recover.recover_network", record_orders_first)
+    monkeypatch.setattr("tallynet.cli.recover.recover_network", record_orders)
 
     output = network.recover(0, "--after-round=1")
 
     assert "they are not withdrawn: retained_round_count = 1." in output
+
+
+def test_refused_recovery_leaves_the_ledger_unchanged(network, monkeypatch):
+    """admin-4."""
+    sign_unsubmitted_settings(network, monkeypatch)
+    ledger = read_ledger(network.directory)
+    network.stop_peers([1, 2])
+    wait_until(lambda: network.clients[0].get_status().cause not in HEALTHY_CAUSES)
+
+    output = network.recover(0, "--after-round=1", "--timeout=5", exit_code=1)
+
+    assert "the recovery has not finished" in output
+    assert read_ledger(network.directory) == ledger
 
 
 def sign_and_install_certificate(directory, request_path):

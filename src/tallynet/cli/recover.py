@@ -36,8 +36,6 @@ from tallynet.protocol.interface import Status
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.settings_history import decode_changes
-from tallynet.runtime.api.bodies import PeerStatus
-from tallynet.runtime.api.diagnosis import HEALTHY_CAUSES
 from tallynet.runtime.directory import read_genesis
 
 
@@ -90,10 +88,9 @@ def recover_without_quorum(
             f"and members that no remaining peer has are reverted.{removal}"
             f"{_describe_doubtful_orders(doubtful)} To accept that, add --after-round {last_round}"
         )
-    is_withdrawing = first_status.state != "ready" or first_status.cause not in HEALTHY_CAUSES
-    if doubtful and is_withdrawing:
-        _withdraw_orders(directory, doubtful, first_status)
     ended_heights = recover_network(directory, client, lost_peers, timeout)
+    if doubtful and ended_heights:
+        _withdraw_orders(directory, doubtful, first_status.key_sequence)
     # Even a proposal that the survivors have adopted can differ from one that lost peers chose.
     ballot_heights = client.prepare_recovery(timeout).ballot_heights
     unremoved = select_unremoved_peers(client, set(lost_peers)) if lost_peers else set()
@@ -108,7 +105,7 @@ def recover_without_quorum(
     with _collect_error(errors):
         is_published = _publish_list(directory, client, heights, timeout)
     with _collect_error(errors):
-        if is_withdrawing:
+        if ended_heights:
             _report_recorded_orders(select_recorded_orders(directory, client, doubtful))
         require_key_orders(directory, client)
         _restore_overtaken_orders(directory, client, ledger, timeout)
@@ -190,13 +187,12 @@ def _describe_doubtful_orders(orders: list[KeyOrder]) -> str:
     ) * bool(orders)
 
 
-def _withdraw_orders(directory: Path, orders: list[KeyOrder], status: PeerStatus) -> None:
-    if status.genesis_digest == read_genesis(directory).compute_digest().hex():
-        click.echo(f"Warning:{_describe_doubtful_orders(orders)}", err=True)
-        try:
-            withdraw_doubtful_orders(directory, status.key_sequence)
-        except (OperatorError, OSError) as error:  # as in `_record_lost_peers`
-            click.echo(f"Warning: the ledger keeps them for its next order: {error}", err=True)
+def _withdraw_orders(directory: Path, orders: list[KeyOrder], recorded_sequence: int) -> None:
+    click.echo(f"Warning:{_describe_doubtful_orders(orders)}", err=True)
+    try:
+        withdraw_doubtful_orders(directory, recorded_sequence)
+    except (OperatorError, OSError) as error:  # as in `_record_lost_peers`
+        click.echo(f"Warning: the ledger keeps them: {error}", err=True)
 
 
 def _describe_outcome(client: Client, status: Status, ended_heights: range) -> str:

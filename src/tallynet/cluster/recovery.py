@@ -59,7 +59,7 @@ def recover_network(
 
 
 def withdraw_doubtful_orders(directory: Path, recorded_sequence: int) -> None:
-    """Otherwise the recovery's server list, or any later order, would take them along."""
+    """After an adopted proposal, the server list or any later order would take them along."""
     with lock_directory(directory):
         write_ledger(directory, _build_recovery_ledger(directory, recorded_sequence))
 
