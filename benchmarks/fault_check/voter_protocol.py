@@ -65,7 +65,7 @@ class ServerList(NamedTuple):
     keys: tuple[tuple[int, bytes], ...]  # with the index of each server
     urls: tuple[str, ...]
     tls_root: bytes
-    first_replaced_round: int
+    first_replaced_round: int = 0
 
 
 def read_ticket_voter(ticket: bytes) -> int:
@@ -183,6 +183,14 @@ def encode_payload(task: Task, vector: np.ndarray, base: np.ndarray) -> bytes:
     parts = [np.packbits(bits, bitorder="little") for bits in (differs, values >= 0)]
     parts += [(classes >> 8 * plane).astype(np.uint8) for plane in range(_count_planes(task))]
     return zlib.compress(b"".join(part.tobytes() for part in parts), 1, wbits=-15)
+
+
+def encode_vote_sections(
+    task: Task, vector: np.ndarray, base_round: int, base: np.ndarray
+) -> bytes:
+    """Encode a whole vote for one request."""
+    payload = encode_payload(task, vector, base)
+    return encode_part(payload, base_round, 0, len(payload))
 
 
 def encode_part(payload: bytes, base_round: int, offset: int, size: int) -> bytes:
