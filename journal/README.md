@@ -192,6 +192,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [admin-2: a backup accepted a damaged phone state or TLS key](bugs/admin-2-backup-copies-damaged-phone-state.md)
 - [admin-3: a recovery whose server list failed left a removed phone registered](bugs/admin-3-failed-list-skips-reverted-removals.md)
 - [admin-4: a refused recovery deleted an applied settings order from the ledger](bugs/admin-4-refused-recovery-changes-the-ledger.md)
+- [admin-5: signed reads were refused while their upgrade was only deferred](bugs/admin-5-signed-reads-refused-behind-a-deferred-upgrade.md)
 - [answers-1: a counted vote of an old round got `round_closed`](bugs/answers-1-counted-vote-of-an-old-round-is-closed.md)
 - [answers-2: after a lost disk, 200 or `already_voted` became `round_closed`](bugs/answers-2-lost-disk-changes-the-answer.md)
 - [answers-3: an unlisted gateway admitted a denied vector of a phone of 0.3.0](bugs/answers-3-unlisted-gateway-admits-a-denied-vector.md)
@@ -670,6 +671,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [pilot-2: a visit votes text that its user has deleted](bugs/pilot-2-visit-votes-deleted-text.md)
 - [pilot-3: a mistyped removal locked out a future phone](bugs/pilot-3-removal-of-an-unissued-index.md)
 - [pilot-4: a cohort minimum waits for servers that never vote](bugs/pilot-4-cohort-minimum-waits-for-servers.md)
+- [record-1: a `Final` voided the confirmed loss of a server that had voted](bugs/record-1-final-voids-a-confirmed-loss.md)
 - [recovery-31: signed reads hid a duplicate index, so its revocation removed the registered phone](bugs/recovery-31-signed-read-hides-a-duplicate-index.md)
 - [recovery-32: a phone that was updated between two recoveries kept replaced labels](bugs/recovery-32-updated-phone-keeps-rounds-of-a-lost-list.md)
 - [recovery-33: a running learner waited for a round that needed its own vote](bugs/recovery-33-running-learner-waits-for-a-replaced-round.md)

@@ -3,7 +3,7 @@
 import pytest
 
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
-from tallynet.protocol.versions import NEWEST_VERSION
+from tallynet.protocol.versions import NEWEST_VERSION, VERSION_8
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     PROMPT_CHANGES,
@@ -109,6 +109,21 @@ def test_order_waits_for_a_peer_that_was_stopped_for_its_rollback(simulation, st
     start_peers(simulation, [39])
     run_round(simulation, PEERS)
     assert simulation.chain.keyring.settings.orders[0].state == "refused"
+
+
+def test_signed_reads_wait_for_the_deferred_upgrade_that_they_need():
+    """admin-5."""
+    members = [build_member(index, accepts_inbound=index < 20) for index in PEERS]
+    simulation = start_network(members, PROMPT_CHANGES, cluster_version=VERSION_8 - 1)
+    record_order(simulation, cluster_version=VERSION_8)
+    record_order(simulation, requires_signed_reads=True)
+    stop_peer_before_round(simulation)
+    assert [order.state for order in simulation.chain.keyring.settings.orders] == ["pending"] * 2
+
+    start_peers(simulation, [39])
+    run_round(simulation, PEERS)
+
+    assert simulation.chain.epoch.settings.requires_signed_reads
 
 
 def test_deferred_order_applies_once_the_peer_has_returned(simulation):

@@ -24,7 +24,7 @@ from tallynet.protocol.records.settings_history import (
     apply_changes,
     decode_changes,
 )
-from tallynet.protocol.versions import NEWEST_VERSION
+from tallynet.protocol.versions import NEWEST_VERSION, VERSION_8
 
 
 def check_submitted_orders(history: History, orders: Iterable[KeyOrder]) -> None:
@@ -60,7 +60,11 @@ def judge_orders(
     """
     settings, applied, refused = keyring.settings.newest_settings, [], {}
     task_sequences, deferred = [order.sequence for order, _ in keyring.settings.task_orders], {}
+    upgrade_delay = ""
     for order in keyring.settings.pending_orders:
+        if upgrade_delay and "requires_signed_reads" in order.changes:
+            deferred[order.sequence] = f"it needs the pending upgrade, and {upgrade_delay}"
+            continue
         if task_delay and order.sequence in task_sequences[-1:]:
             deferred[order.sequence] = task_delay
             continue
@@ -74,6 +78,8 @@ def judge_orders(
             is_upgrade = changed.cluster_version > settings.cluster_version
             if is_upgrade and unpolled_peers and not order.changes.get(ALLOWS_UNREACHABLE_OPTION):
                 deferred[order.sequence] = describe_unpolled_peers(unpolled_peers)
+                if settings.cluster_version < VERSION_8:
+                    upgrade_delay = deferred[order.sequence]
                 continue
             settings = changed
             applied.append(order.sequence)
