@@ -4,6 +4,7 @@
   ([history-6](../bugs/history-6-holders-behind-other-peers.md), [hang-710](../bugs/hang-710-relay-hides-a-released-holder.md)), or waited for the tally's timeout first ([hang-702](../bugs/hang-702-recovered-votes-behind-partial-links.md)).
 - **Decision:** From cluster version 8 on, a server sends three requests through any one acceptor: for an inventory, for a vote's fragments, and to store the sum of recovered votes. It does so only after an abort, and only to servers that it misses.
   The messages are sealed with AES-SIV, under a key from the two servers' static keys.
+  Since [hang-90](../bugs/hang-90-phones-dial-no-omitted-server.md), the tunnel also carries the vote of a server that reaches only a few outbound-only peers.
 
 | option | why not, or why |
 | --- | --- |

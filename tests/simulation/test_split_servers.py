@@ -3,9 +3,11 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.holder_tunnel import MAX_DIALLING_PEER_COUNT
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.dispersal import CellView
-from tallynet.protocol.roles.maintenance.heartbeat_servers import MAX_DIALLING_PEER_COUNT
+from tallynet.protocol.messages.links import Ping
+from tallynet.protocol.roles.maintenance.heartbeat_servers import INTERMEDIARY_COUNT
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
@@ -19,6 +21,7 @@ from tests.simulation.support import (
     cut_links,
     get_status,
     list_abort_reasons,
+    record_messages,
     remove_lost_servers,
     run_round,
     start_fleet,
@@ -281,22 +284,29 @@ def test_phones_dial_omitted_servers_that_rank_behind_their_backups(
     assert wait_for_participants(simulation) == voters
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hang-90: no peer dials that server")
-def test_server_that_reaches_only_the_outbound_only_peers_of_a_large_fleet_can_vote():
+@pytest.mark.parametrize("lost_leader_count", [0, 2])
+def test_server_that_reaches_only_the_outbound_only_peers_of_a_large_fleet_can_vote(
+    lost_leader_count,
+):
+    """hang-90"""
     simulation, (*holders, omitted), _ = start_fleet(12, 0, MAX_DIALLING_PEER_COUNT + 1)
     outbound_only = list(simulation.nodes)[omitted + 1 :]
     simulation.stop_peers([omitted])
     cut_links(simulation, [omitted], holders)
     run_round(simulation, [*holders, *outbound_only])
     simulation.scheduler.advance_time(30)
+    pings, epoch = record_messages(simulation, Ping), simulation.chain.epoch
     simulation.start_peers([omitted])
     other_count = get_status(simulation, 0).progress.quorum - 1
     admit_votes(simulation, outbound_only[:other_count])
+    leaders = epoch.layout.get_cell(omitted).list_connected_leaders(epoch.height)
+    simulation.stop_peers(leaders[:lost_leader_count])
 
     submit_votes(simulation, [omitted])
-    simulation.scheduler.advance_time(180)
 
-    assert simulation.last_final_round == 2
+    assert omitted in wait_for_participants(simulation)
+    dialling_peers = {sender for sender, destination, _ in pings if destination == omitted}
+    assert len(dialling_peers.intersection(outbound_only)) <= 2 * INTERMEDIARY_COUNT
 
 
 @pytest.mark.parametrize("is_aborted", [False, True])

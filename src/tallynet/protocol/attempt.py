@@ -191,6 +191,7 @@ class Attempt:
             uploader,
             freshness,
             services.listed_vote,
+            services.tunnel,
             services.get_measured_uplink,
         )
         self.holder = Holder(

@@ -1,5 +1,7 @@
 """Carries a server's requests for released votes, and their sum, past a missing link.
 
+It also carries the vote of a server that reaches only a few outbound-only peers.
+
 Any acceptor can be the intermediary, since outbound-only peers can connect servers into a quorum.
 The two servers encrypt with a key that only they can derive, so it reads and forges no vote. The
 failure detector learns nothing of this, and so no role comes to depend on an intermediary's link.
@@ -24,18 +26,30 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.blobs import BlobReceipt, StoreBlob
+from tallynet.protocol.messages.dispersal import (
+    Admission,
+    AdmitRequest,
+    SlotFree,
+    Upload,
+)
+from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
 from tallynet.protocol.messages.inventory import InventoryReply, InventoryRequest, SealedMessage
 from tallynet.protocol.messages.links import Ping, PingPayload, Pong
 from tallynet.protocol.messages.tallying import FragmentsReply, FragmentsRequest
+from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.records.serialization import BoundedDecoder, encode_value
 from tallynet.protocol.versions import VERSION_8
 
 TUNNEL_KEY_BYTES = 64
 RANDOM_INTERMEDIARY_COUNT = 8  # for each probe of a holder, beside its parents in the relay tree
+# So many outbound-only acceptors can all dial one server: a cell's leader has as many connections.
+MAX_DIALLING_PEER_COUNT = 128
 
-_Request = InventoryRequest | FragmentsRequest | StoreBlob
-_Reply = InventoryReply | FragmentsReply | BlobReceipt
+_VoterRequest = FreshnessRequest | AdmitRequest | Upload
+_LeaderReply = FreshnessReply | SlotFree | Admission
+_Request = InventoryRequest | FragmentsRequest | StoreBlob | _VoterRequest
+_Reply = InventoryReply | FragmentsReply | BlobReceipt | _LeaderReply
 _DECODER = BoundedDecoder(Ping | Pong | _Request | _Reply)
 
 
@@ -94,6 +108,18 @@ class HolderTunnel:
             for peer in [known] if is_open and known is not None else self._list_candidates(holder):
                 self._send_sealed(peer, holder, Ping(epoch.height, payload=payload))
         return is_open
+
+    def find_leader(self, cell: Cell) -> int | None:
+        """Return a leader that answers through another peer, if this server reaches no holder.
+
+        In a smaller fleet, it polls a quorum itself, and an abort gives it a role.
+        """
+        epoch, registry = self._history.epoch, self._history.epoch.registry
+        if self._index not in epoch.layout.absent or cell.rule.members - self._detector.suspected:
+            return None
+        if len(registry.acceptors - registry.servers) <= MAX_DIALLING_PEER_COUNT:
+            return None
+        return next(filter(self.find_route, cell.list_connected_leaders(epoch.height)), None)
 
     def is_searching(self, holder: int) -> bool:
         """Return whether the first probes of this round may still be answered."""

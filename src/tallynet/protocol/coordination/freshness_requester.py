@@ -28,6 +28,7 @@ class FreshnessRequester:
         self._detector = services.detector
         self._freshness = services.freshness
         self._forwarder = services.forwarder
+        self._tunnel = services.tunnel
         self._cell = cell
         self._router = router
         self._proposer = proposer
@@ -48,7 +49,8 @@ class FreshnessRequester:
         if self._refusal_time is not None:  # after a mere delay, a backup would add to an overload
             candidates = self._cell.iterate_leaders(height)
             backup = self._detector.select_backup(candidates, self._refusal_time - period, period)
-        for rank, peer in enumerate(dict.fromkeys((leader, backup))):
+        tunneled = self._tunnel.find_leader(self._cell)
+        for rank, peer in enumerate(dict.fromkeys((leader, backup, tunneled))):
             if peer is not None and self._request.is_due(peer, (key, rank)):
                 peers = PeerSet.from_indices([self._index] if height == BOOTSTRAP_HEIGHT else [])
                 # A forwarder may repeat the request at the next height, where naming this process
@@ -56,7 +58,8 @@ class FreshnessRequester:
                 is_proven = key and self._freshness.is_caught_up
                 incarnations = () if is_proven else self._freshness.list_incarnations(self._epoch)
                 request = FreshnessRequest(height, self._nonce, 0, peers, incarnations)
-                self._outbox.send_message(peer, request)
+                send = self._tunnel.send_request if peer == tunneled else self._outbox.send_message
+                send(peer, request)
 
     def handle_request(self, sender: int, request: FreshnessRequest) -> None:
         if request.level < self._router.top_level:

@@ -6,15 +6,17 @@ from random import Random
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.holder_tunnel import MAX_DIALLING_PEER_COUNT
 from tallynet.protocol.environment.detector import MAX_BACKUP_PROPOSER_COUNT, FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.placement.placement import mix_integers
 from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.roles.maintenance.heartbeat_counts import ServedNode
 
 # Of a phone's parent. The limit keeps the phones of a large fleet from all dialling one server.
 MAX_DIALLED_CANDIDATE_COUNT = 8
-# So many outbound-only acceptors can all dial one server: a cell's leader has as many connections.
-MAX_DIALLING_PEER_COUNT = 128
+# In a large fleet, about so many dial each omitted server, and can carry its vote.
+INTERMEDIARY_COUNT = 16
 
 
 class HeartbeatServers:
@@ -76,9 +78,13 @@ class HeartbeatServers:
 
     def _list_dialled_candidates(self, served: ServedNode, omitted: PeerSet) -> list[int]:
         registry = self._history.epoch.registry
-        if len(registry.acceptors - registry.servers) <= MAX_DIALLING_PEER_COUNT:
+        if (count := len(registry.acceptors - registry.servers)) <= MAX_DIALLING_PEER_COUNT:
             return self._random.sample([*omitted], min(len(omitted), MAX_DIALLED_CANDIDATE_COUNT))
-        return list(dict.fromkeys(self.iterate_servers(served)))[:MAX_DIALLED_CANDIDATE_COUNT]
+        index, parents = self._identity.index, list(dict.fromkeys(self.iterate_servers(served)))
+        assigned = [
+            peer for peer in omitted if mix_integers(peer, index) % count < INTERMEDIARY_COUNT
+        ]
+        return parents[:MAX_DIALLED_CANDIDATE_COUNT] + assigned[:MAX_DIALLED_CANDIDATE_COUNT]
 
     def select_next_candidates(self, served: ServedNode) -> list[int]:
         """Return the unsuspected candidates after the server. A phone pings a skipped one."""

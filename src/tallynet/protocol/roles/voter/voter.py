@@ -13,6 +13,7 @@ from typing import Literal
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.chain.holder_tunnel import HolderTunnel
 from tallynet.protocol.chain.saved_vote import (
     SavedVote,
     read_saved_vote,
@@ -30,6 +31,7 @@ from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
     RoundStatus,
     SlotFree,
+    Upload,
     UploadRequest,
 )
 from tallynet.protocol.placement.layout import Cell
@@ -60,6 +62,7 @@ class Voter:
         uploader: Uploader,
         freshness: Freshness,
         listed_vote: ListedVote,
+        tunnel: HolderTunnel,
         get_measured_uplink: Callable[[], int],
     ) -> None:
         self._clock = environment.clock
@@ -76,6 +79,10 @@ class Voter:
         self._uploader = uploader
         self._freshness = freshness
         self._listed_vote = listed_vote
+        self._tunnel = tunnel
+        self._tunnel_times: dict[
+            int, float
+        ] = {}  # by leader: of the last upload through the tunnel
         self.is_listed = self._index in epoch.ledger.voters
         self._get_measured_uplink = get_measured_uplink
         self._reported_kbps = 0
@@ -268,6 +275,8 @@ class Voter:
         )
         if leader is not None:
             self._request_admission(None, leader, digest)
+        if not self._is_answered and (tunneled := self._tunnel.find_leader(self._cell)) is not None:
+            self._submit_through_tunnel(tunneled, self._saved)
         for other in () if self._is_answered else self._select_other_leaders(leader):
             if other != leader:
                 self._request_admission(other, other, digest)
@@ -311,6 +320,23 @@ class Voter:
             self._outbox.send_message(leader, request)
             if self._uploader.is_late:
                 self._outbox.send_trailer(leader)
+
+    def _submit_through_tunnel(self, leader: int, vote: SavedVote) -> None:
+        """The leader is the delegate. No upload is repeated while it may be queued."""
+        now, tunnel, time = self._clock.now, self._tunnel, self._tunnel_times.get(leader)
+        height, vote_id = self._epoch.height, get_vote_id(vote.digest)
+        is_due = time is None or (
+            now >= time + self._timing.failover_timeout_seconds and tunnel.has_drained(leader, time)
+        )
+        if is_due and self._may_upload(vote.digest):
+            self._tunnel_times[leader] = now
+            self._listed_vote.sent_vectors.record_upload(vote.digest)
+            tunnel.send_request(leader, Upload(height, vote_id, vote.slices))
+        if self._pending_request.is_due(leader, (leader, self._tunnel_times.get(leader))):
+            request = AdmitRequest(
+                height, vote_id, is_slot_unknown=not self._may_upload(vote.digest)
+            )
+            tunnel.send_request(leader, request)
 
     def _is_request_suspended(self) -> bool:
         """An answered voter asks again only rarely, in case no other peer wakes a new leader."""
