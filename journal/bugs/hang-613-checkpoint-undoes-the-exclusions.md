@@ -7,8 +7,23 @@
 - **Not changed:** An abort still believes a leader that is itself partly connected, and so excludes some fully connected peers. Convergence with a bare quorum remains a random search.
 - **Test:** `test_checkpoint_that_keeps_a_bare_quorum_replaces_only_its_lost_peer` checks the selection; the whole order of events ran only as that seed.
 - **Seen again:** In seed 9700153 on the code of shortly before `38281d7f`, four of ten servers each reached only one half of the others. The aborts alternated between layouts of the two halves, and the round ended in its tenth attempt, after 359 s.
-  Of about 300 directed runs with such links, the worst had four aborts. It is `test_layout_excludes_the_partly_linked_servers_within_two_aborts` in `tests/simulation/test_connected_quorum.py`, which is expected to fail.
+  Of about 300 directed runs with such links, the worst had four aborts. It is `test_layout_excludes_the_partly_linked_servers_within_two_aborts` in `tests/simulation/test_connected_quorum.py`.
   A fix needs every server's view of its links, to choose a connected quorum; a poll collects none.
 - **Tried:** Keeping the absent servers absent from the first abort on, instead of the third. In 12 directed runs with permuted roles, the test's case fell from 3 aborts to 1, and the other 11 were unchanged (simulated).
   It was not kept. It would pass that test without finding a connected quorum, and after any abort it would leave out the returned servers, whose disks the next attempt needs for its redundancy.
 - **Seen again:** Seed 1011 on `c75eb175` has nine aborts and checkpoints in a phase whose limit is eight. A renewal lists partly linked servers again, and the next attempt is aborted. It passes without the [backoff of renewals](hang-801-renewals-under-partial-links.md), which shifts one checkpoint by 6 s.
+- **Fixed for up to 128 acceptors:** While a blocked leader misses a server that the polls reach, the polls ask for a survey. Each acceptor then pings every server each 4 s, and reports those that it misses.
+  The abort removes the peer with the most missing links until none is left. If that leaves no quorum, the older rules apply. The test's round now has one abort instead of three.
+
+  | directed runs with a bare connected quorum (simulated) | most aborts in a round | rounds with 2 or more | longest round |
+  | --- | ---: | ---: | ---: |
+  | 100 runs of 10 to 20 servers, before | 2 | 4 | 154 s |
+  | the same, with the survey | 2 | 1 | 129 s |
+  | 40 runs of 20 or 30 servers in cells of 2 or 3 holders, before | 5 | 11 | 184 s |
+  | the same, with the survey | 3 | 5 | 158 s |
+
+- **Failed first:** Choosing only among the poll's responders changed nothing: 3 of the 100 rounds had two aborts, and the test still had three. The reports showed why. The proposer was itself partly linked, and its responders held no connected quorum.
+  So a server that any responder reaches is a candidate too.
+- **Cost:** About 80 lines, and one byte in each request of phase 1. No ping is sent unless links are partial or have just healed.
+- **Left:** A larger fleet still guesses, since its pings would grow with the square of its size. A sample of 32 servers for each peer would bound them, but after a loss of 30% of 1,000 peers, each poll would carry about 30 KB of reports (calculated).
+  The test's second case lowers the limit, and is expected to fail. A renewal can still list a partly linked server again.

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
+from tallynet.protocol.roles.proposer import blocked_leaders
 from tallynet.simulation.scenario import build_member
 from tests.simulation.mixed_fleets import cut_links, start_mixed_fleet
 from tests.simulation.support import (
@@ -137,9 +138,16 @@ def test_starting_phone_asks_no_backup_of_a_leader_that_is_only_slow():
     assert destinations == {leader}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hang-613: layouts are guessed")
-def test_layout_excludes_the_partly_linked_servers_within_two_aborts():
+GUESSED_LAYOUTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hang-613: a large fleet surveys no links"
+)
+
+
+@pytest.mark.parametrize("is_large_fleet", [False, pytest.param(True, marks=GUESSED_LAYOUTS)])
+def test_layout_excludes_the_partly_linked_servers_within_two_aborts(is_large_fleet, monkeypatch):
     """Four servers each reach only the other half. The other six are a connected quorum."""
+    if is_large_fleet:
+        monkeypatch.setattr(blocked_leaders, "MAX_DIALLING_PEER_COUNT", 9)
     simulation, absent = start_network(10, FIXED_RATES, holders_per_cell=4), [8, 2, 9]
     simulation.stop_peers(absent)
     run_round(simulation, [peer for peer in range(10) if peer not in absent])

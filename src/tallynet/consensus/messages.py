@@ -75,6 +75,7 @@ class Prepare(Struct, frozen=True, array_like=True, tag=0):
     # Of the processes that this poll confirms. The acceptors pass them on to any later proposer.
     confirmed: Incarnations = ()
     inventory_start: PeerIndex = 0  # the first voter of the inventories that this poll collects
+    checks_links: bool = False  # each acceptor is to report the servers that it misses
 
 
 class Accept(Struct, frozen=True, array_like=True, tag=1):

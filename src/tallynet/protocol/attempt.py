@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
+from tallynet.consensus.messages import Prepare
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.coordination.attendance import AttendanceResponder
@@ -479,5 +480,5 @@ class Attempt:
         reply = InventoryReply(request.height, request.start_voter, window)
         self._services.environment.outbox.send_message(sender, reply)
 
-    def _build_evidence(self, inventory_start: int) -> HandoverEvidence:
-        return self._handover.build_evidence(inventory_start)
+    def _build_evidence(self, prepare: Prepare) -> HandoverEvidence:
+        return self._handover.build_evidence(prepare)

@@ -5,6 +5,7 @@ labels, a quorum can still decide: it adopts any proposal that may be chosen, an
 codec with an `Abort`. See journal/decisions/codec-reset.md.
 """
 
+from tallynet.consensus.messages import Prepare
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.dispatcher import Handlers
@@ -51,6 +52,6 @@ class LabellessAttempt(Attempt):
         if self._needs_confirmations:
             self._confirmations.check_timeouts(True)
 
-    def _build_evidence(self, inventory_start: int) -> HandoverEvidence:
+    def _build_evidence(self, prepare: Prepare) -> HandoverEvidence:
         own = PeerSet.from_indices([self._services.environment.identity.index])
-        return super()._build_evidence(inventory_start) | HandoverEvidence(lacking_reference=own)
+        return super()._build_evidence(prepare) | HandoverEvidence(lacking_reference=own)

@@ -1,8 +1,10 @@
 """Builds what this peer reports about its stored data in each answer to a poll."""
 
+from tallynet.consensus.messages import Prepare
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.duplicate_indices import read_duplicate_indices
+from tallynet.protocol.coordination.link_survey import LinkSurvey
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.records.handover import HandoverEvidence, RoundRanges, merge_ranges
 from tallynet.protocol.roles.maintenance.repair_share import DataKind
@@ -13,6 +15,7 @@ class HandoverReporter:
         self._index = services.environment.identity.index
         self._epoch = services.history.epoch
         self._disk = services.disk
+        self._survey = LinkSurvey(services)
         self._freshness = services.freshness
         self._finality = services.finality
         self._labels = services.labels
@@ -24,16 +27,17 @@ class HandoverReporter:
         self._get_history_source = services.get_history_source
         self._load_layout = services.history.load_released_layout
 
-    def build_evidence(self, inventory_start: int) -> HandoverEvidence:
+    def build_evidence(self, prepare: Prepare) -> HandoverEvidence:
         parents = [] if self._epoch.is_server(self._index) else self._heartbeats.list_parents()
         return self._build_share_evidence() | HandoverEvidence(
-            window=self._inventory.build_window(inventory_start),
+            window=self._inventory.build_window(prepare.inventory_start),
             has_confirmations=self._finality.has_majority,
             has_present_parent=any(peer not in self._epoch.layout.absent for peer in parents),
             task=self._task_readiness.build_evidence(),
             history_source=self._get_history_source(),
             degraded=PeerSet.from_indices([self._index] if self._repair.is_renewal_due else []),
             versions=self._versions.build_evidence(),
+            missing_links=self._survey.find_missing_links() if prepare.checks_links else (),
         )
 
     def _build_share_evidence(self) -> HandoverEvidence:

@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from tallynet.consensus.messages import Natural
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.protocol.records.inventory import Inventory, InventoryWindow, merge_windows
 
 MAX_RANGE_COUNT = 16
@@ -30,6 +30,10 @@ def merge_ranges(ranges: Iterable[tuple[int, int]]) -> RoundRanges:
 def format_ranges(ranges: RoundRanges) -> str:
     texts = (str(first) if first == last else f"{first} to {last}" for first, last in ranges)
     return f"round{'' if ranges[0][0] == ranges[-1][1] else 's'} {', '.join(texts)}"
+
+
+# Acceptors, each with the servers that it misses.
+MissingLinks = tuple[tuple[PeerIndex, PeerSet], ...]
 
 
 class VersionEvidence(Struct, frozen=True, array_like=True):
@@ -84,6 +88,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True, omit_defaults=True)
     versions: VersionEvidence | None = None  # None if it is empty, so that it takes no bytes
     task: TaskEvidence | None = None  # None unless a task is announced
     blocked_task_files: RoundRanges = ()  # the first rounds of their tasks
+    missing_links: MissingLinks = ()  # only if the poll has `checks_links`
 
     @property
     def inventory(self) -> Inventory:
@@ -108,6 +113,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True, omit_defaults=True)
             (self.versions or NO_VERSIONS) | other.versions if other.versions else self.versions,
             other.task if self.task is None else self.task | other.task,
             merge_ranges(self.blocked_task_files + other.blocked_task_files),
+            tuple(dict(self.missing_links + other.missing_links).items()),
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:

@@ -3,15 +3,19 @@
 A poll can reach all of those holders, so a layout from the poll alone would repeat the cell.
 """
 
+from collections import defaultdict
 from functools import cached_property
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.chain.holder_tunnel import MAX_DIALLING_PEER_COUNT
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.placement.placement import mix_integers
+from tallynet.protocol.records.handover import MissingLinks
+from tallynet.protocol.versions import VERSION_8
 
 
 class _View(NamedTuple):
@@ -49,6 +53,39 @@ class BlockedLeaders:
             if self._is_sufficient(acceptors - view.unreachable):
                 voters |= view.blocked_voters
         return voters
+
+    def needs_links(self, silent: PeerSet | None) -> bool:
+        """Return whether a leader misses a server that is not `silent` in the polls.
+
+        Each acceptor then pings each server, so the size of the fleet is limited.
+        """
+        epoch = self._epoch
+        return (
+            silent is not None
+            and any(view.unreachable - silent for view in self._list_views())
+            and len(epoch.registry.acceptors) <= MAX_DIALLING_PEER_COUNT
+            and epoch.settings.cluster_version >= VERSION_8
+        )
+
+    def select_linked_peers(self, responders: PeerSet, links: MissingLinks) -> PeerSet:
+        """Return a quorum without missing `links`, or no peer if they do not yield a new one.
+
+        This peer's own links may be partial, so a server that only others reach is a candidate too.
+        """
+        candidates = responders
+        for _, servers in links:
+            candidates |= self._epoch.registry.servers - servers
+        unlinked = defaultdict[int, PeerSet](PeerSet)
+        for peer, servers in links:
+            unlinked[peer] |= servers
+            for server in servers & candidates:
+                unlinked[server] |= PeerSet.from_index(peer)
+        peers = candidates
+        while degrees := {p: len(unlinked[p] & peers) for p in peers if unlinked[p] & peers}:
+            ordered = self._shuffle_peers(PeerSet.from_indices(degrees))
+            peers -= PeerSet.from_index(max(ordered, key=degrees.__getitem__))
+        is_new = peers not in (responders, candidates)
+        return peers if is_new and self._is_sufficient(peers) else NO_PEERS
 
     def select_connected_peers(self, responders: PeerSet, admitted: PeerSet) -> PeerSet:
         """Return those of `responders` that get the roles of the next attempt: at least a quorum.

@@ -96,7 +96,10 @@ class DecisionBuilder:
         self.versions.handle_poll_start()
         self._missed_inventories.start_poll(start_voter := self._scan.start_poll(self._clock.now))
         confirmed = self._prover.handle_poll_start()
-        return replace(prepare, confirmed=confirmed, inventory_start=start_voter)
+        checks_links = self._supervisor.blocked_leaders.needs_links(self._silent)
+        return replace(
+            prepare, confirmed=confirmed, inventory_start=start_voter, checks_links=checks_links
+        )
 
     def set_evidence(self, evidence: HandoverEvidence) -> None:
         """A duplicate stays one, also while its reporter has not answered the newest poll."""
@@ -175,7 +178,9 @@ class DecisionBuilder:
         joins, nonces, plan = self._changes.select_changes(fleet)
         if isinstance(outcome, Abort) and not (joins or plan.applied or plan.leaving):
             leaders, admitted = self._supervisor.blocked_leaders, self._supervisor.admitted
-            reachable = leaders.select_connected_peers(reachable, admitted)
+            reachable = leaders.select_linked_peers(
+                reachable, self._evidence.missing_links
+            ) or leaders.select_connected_peers(reachable, admitted)
         keeps_layout = isinstance(outcome, Checkpoint) and self._checkpoints.keeps_layout
         has_new_acceptors = not all(member.is_intermittent for member in joins)
         if keeps_layout and not (has_new_acceptors or plan.applied or plan.leaving):

@@ -57,7 +57,7 @@ class Relay:
         detector: FailureDetector,
         epoch: Epoch,
         acceptor: FleetAcceptor,
-        build_evidence: Callable[[int], HandoverEvidence],
+        build_evidence: Callable[[Prepare], HandoverEvidence],
         is_released_holder: Callable[[int], bool],
     ) -> None:
         self._clock = environment.clock
@@ -489,7 +489,7 @@ class Relay:
         elif node in broadcast.pending_nodes and not broadcast.is_ended:
             request = broadcast.chunks.assemble_request()
             if isinstance(request, Prepare):
-                broadcast.evidence |= self._build_evidence(request.inventory_start)
+                broadcast.evidence |= self._build_evidence(request)
             self._acceptor.handle_request(
                 request,
                 lambda reply: self._merge_reply(broadcast, node, reply, is_complete=True),
