@@ -279,6 +279,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [design-6: each inquiry reloaded every unsummed height on every server](bugs/design-6-inquiry-reloads-every-height.md)
 - [design-9: a broken invariant left no reason, and failed no simulation](bugs/design-9-broken-invariants-leave-no-reason.md)
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
+- [devices-1: a running phone on a thin link never got the record of a large round](bugs/devices-1-record-on-a-thin-link.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
 - [disk-3: an idle peer did not notice a deleted `state/`](bugs/disk-3-idle-peer-misses-deleted-state.md)
@@ -672,6 +673,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [pilot-3: a mistyped removal locked out a future phone](bugs/pilot-3-removal-of-an-unissued-index.md)
 - [pilot-4: a cohort minimum waits for servers that never vote](bugs/pilot-4-cohort-minimum-waits-for-servers.md)
 - [record-1: a `Final` voided the confirmed loss of a server that had voted](bugs/record-1-final-voids-a-confirmed-loss.md)
+- [record-2: a running phone answered 202 for a vector that it had refused](bugs/record-2-refused-vector-became-pending.md)
 - [recovery-31: signed reads hid a duplicate index, so its revocation removed the registered phone](bugs/recovery-31-signed-read-hides-a-duplicate-index.md)
 - [recovery-32: a phone that was updated between two recoveries kept replaced labels](bugs/recovery-32-updated-phone-keeps-rounds-of-a-lost-list.md)
 - [recovery-33: a running learner waited for a round that needed its own vote](bugs/recovery-33-running-learner-waits-for-a-replaced-round.md)

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import json
 import threading
 import time
 
@@ -9,12 +10,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tallynet.client import ApiError, VotePendingError
+from tallynet.client import AlreadyVotedError, ApiError, CatchingUpError, VotePendingError
 from tallynet.embedding import EmbeddedPeer
 from tallynet.phone import api, running_phone
 from tallynet.phone.directory import PhoneDirectory
 from tallynet.phone.platform import ServerError
 from tallynet.phone.registration import KeyRegistration
+from tallynet.phone.state import VoteRecord, read_state
 from tallynet.phone.transport import HttpsTransport
 from tallynet.voter_protocol.bodies import decode_body, encode_body
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, PROBE_COUNT, wait_until
@@ -139,3 +141,56 @@ def test_handshake_that_outlives_the_phone_writes_nothing(servers, monkeypatch):
     threads[0].join(HANG_TIMEOUT_SECONDS)
 
     assert not (servers.get_path(1) / "state/phone.bin").exists()
+
+
+def test_download_of_a_record_outlives_its_request_and_is_not_repeated(
+    servers, client, monkeypatch
+):
+    """devices-1."""
+    send_request, records, is_delivered = HttpsTransport.send_request, [], threading.Event()
+
+    def delay_record(transport, request):
+        is_record = b"/v1/rounds/1" in (request.body or b"")
+        if is_record and not is_delivered.wait(request.timeout_seconds):
+            raise ServerError("no_answer", "the request timed out")
+        status, content = send_request(transport, request)
+        if is_record:
+            records.append(json.loads(decode_body(content).payload))
+        return status, content
+
+    monkeypatch.setattr(api, "MINIMUM_FETCH_SECONDS", 0.1)
+    monkeypatch.setattr(HttpsTransport, "send_request", delay_record)
+    with pytest.raises(CatchingUpError):
+        client.get_record(1)
+    is_delivered.set()
+    wait_until(lambda: records)
+
+    expected = servers.clients[0].get_record(1)
+    assert client.get_record(1, HANG_TIMEOUT_SECONDS) == client.get_record(1) == expected
+    assert [record["participants"] for record in records] == [[]]  # the decision has a bitmap
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_refused_vector_stays_refused_until_the_participation_arrives(
+    servers, client, monkeypatch, is_aborted
+):
+    """record-2. After an abort, the phone lacks a receipt of the result's attempt."""
+    send_request = HttpsTransport.send_request
+
+    def drop_confirmations(transport, request):
+        if request.route == "confirmation":
+            raise ServerError("no_answer", "the request timed out")
+        return send_request(transport, request)
+
+    monkeypatch.setattr(HttpsTransport, "send_request", drop_confirmations)
+    client.submit_vote(2, VOTE, HANG_TIMEOUT_SECONDS)
+    with pytest.raises(AlreadyVotedError):
+        client.submit_vote(2, 0 * VOTE, HANG_TIMEOUT_SECONDS)
+    if is_aborted:
+        monkeypatch.setattr(VoteRecord, "is_complete", False)
+    servers.clients[0].submit_vote(2, VOTE, HANG_TIMEOUT_SECONDS)
+    wait_until(lambda: read_state(servers.get_path(1) / "state/phone.bin").decided_result)
+
+    for vector in [0 * VOTE] if is_aborted else [0 * VOTE, -VOTE]:
+        with pytest.raises(AlreadyVotedError):
+            client.submit_vote(2, vector, timeout=0)

@@ -354,12 +354,23 @@ class PhoneRoutes:
         return build_json_response(Pending("pending"), 202)
 
     async def _get_record(self, request: Request) -> Response:
-        round_number = parse_path_number(request, "round")
-        await self._wait_until_final(round_number, parse_timeout(request))
+        def read_final_record() -> Response | None:
+            phone = self._ready_phone
+            return phone.read_final_record(number) if phone else None
+
+        number, timeout_seconds = parse_path_number(request, "round"), parse_timeout(request)
+        deadline = time.monotonic() + timeout_seconds
+        is_final = await self._wait_until_final(number, timeout_seconds)
         assert self._phone is not None
-        if not 1 <= round_number <= self._phone.state.last_final_round + 1:
-            raise ApiError(404, "round_not_open", f"round {round_number} is not open yet")
-        return await self._try_servers(partial(read_record, round_number), MINIMUM_FETCH_SECONDS)
+        if not 1 <= number <= self._phone.state.last_final_round + 1:
+            raise ApiError(404, "round_not_open", f"round {number} is not open yet")
+        if not is_final:
+            return await self._try_servers(partial(read_record, number), MINIMUM_FETCH_SECONDS)
+        seconds = max(deadline - time.monotonic(), MINIMUM_FETCH_SECONDS)
+        if (response := await self._poll_result(read_final_record, seconds)) is None:
+            message = f"the record of round {number} is being fetched from the gateways"
+            raise ApiError(503, "catching_up", message)
+        return response
 
     async def _get_labels(self, request: Request) -> Response:
         return Response(serialize_vector((await self._fetch_labels(request)).labels), BINARY_TYPE)
@@ -428,15 +439,20 @@ class PhoneRoutes:
         return response
 
     async def _pass_request(self, request: Request) -> Response:
-        await self._wait_until_final(0, parse_timeout(request))
-        read = partial(read_result, _format_target(request))
-        return await self._try_servers(read, MINIMUM_READ_SECONDS)
+        seconds = await self._wait_until_ready(request)
+        return await self._try_servers(partial(read_result, _format_target(request)), seconds)
+
+    async def _wait_until_ready(self, request: Request) -> float:
+        """Return the seconds that a read may then take."""
+        deadline = time.monotonic() + (timeout_seconds := parse_timeout(request))
+        await self._wait_until_final(0, timeout_seconds)
+        return max(deadline - time.monotonic(), MINIMUM_READ_SECONDS)
 
     async def _pass_round_view(self, request: Request) -> Response:
         """The answer names a final round, which must be this phone's or become so."""
-        await self._wait_until_final(0, parse_timeout(request))
+        seconds = await self._wait_until_ready(request)
         read = partial(read_round_view, _format_target(request))
-        response = await self._try_servers(read, MINIMUM_READ_SECONDS)
+        response = await self._try_servers(read, seconds)
         number = parse_final_round(response) or 0
         if not await self._wait_until_final(number, MINIMUM_FETCH_SECONDS):
             raise ApiError(503, "catching_up", f"this phone is fetching the final round {number}")

@@ -72,9 +72,10 @@ async def read_round_view(target: str, session: Session, url: str) -> Response:
 async def read_record(round_number: int, session: Session, url: str) -> Response:
     """A record is final exactly if its round is so on this phone, and is then checked.
 
-    The round must be open or final on this phone.
+    The round must be open or final on this phone. The participants come from the decision, where
+    each takes a bit; a server of release 0.3.0 sends them in the record too.
     """
-    response = await read_target(f"/v1/rounds/{round_number}", session, url)
+    response = await read_target(f"/v1/rounds/{round_number}?omit_participants=true", session, url)
     if response.status == 404:
         raise ServerError("stale", f"round {round_number} is not open there")
     try:
@@ -85,7 +86,9 @@ async def read_record(round_number: int, session: Session, url: str) -> Response
         if is_final != (round_number <= session.state.last_final_round):
             raise ServerError("stale", f"round {round_number} is final only there, or only here")
         if record is not None and is_final:
-            await _verify_record(round_number, record, session, url)
+            participants = await _verify_record(round_number, record, session, url)
+            fields = msgspec.json.decode(response.body) | {"participants": participants}
+            response = response._replace(body=msgspec.json.encode(fields))
     except msgspec.DecodeError as error:
         raise VerificationError(f"the record or its decision is invalid: {error}") from error
     return response
@@ -93,7 +96,8 @@ async def read_record(round_number: int, session: Session, url: str) -> Response
 
 async def _verify_record(
     round_number: int, record: RoundRecord, session: Session, url: str
-) -> None:
+) -> list[int]:
+    """Return the participants of the certified decision."""
     if (held := session.state.final_result) and round_number == session.state.last_final_round:
         result = held.statement
     else:
@@ -104,11 +108,13 @@ async def _verify_record(
     final = Decision.decode_record(encoded).outcome
     assert isinstance(final, Final)
     digests = (result.decision_hash, final.labels_digest, final.tally_digest)
+    participants = list(final.participants)
     if (
         (record.decision_hash, record.labels_digest, record.tally_digest)
         != tuple(digest.hex() for digest in digests)
         or (record.round, record.attempt) != (round_number, result.attempt)
         or record.registered_count != result.registered_count
-        or record.participants != list(final.participants)
+        or record.participants not in ([], participants)
     ):
         raise VerificationError(f"the record of round {round_number} contradicts its certificate")
+    return participants

@@ -19,12 +19,14 @@ from tallynet.phone.failover import Failover, ServerHints
 from tallynet.phone.interface import FinalLabels, LabelStore, Outcome, RefusedError
 from tallynet.phone.platform import ConcurrentPlatform, ServerError
 from tallynet.phone.presence import PresenceWatch
+from tallynet.phone.reads import read_record
 from tallynet.phone.results import fetch_old_labels, fetch_old_result
 from tallynet.phone.session import Session
-from tallynet.phone.state import PhoneState, StoredVote, VoteRecord
+from tallynet.phone.state import MAX_VOTE_RECORD_COUNT, PhoneState, StoredVote, VoteRecord
 from tallynet.phone.visit import Visit
 from tallynet.phone.votes import check_vector_sent
 from tallynet.protocol.interface import VoteResult, VoteState
+from tallynet.runtime.api.exchange import Response
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import Vector, compute_vector_digest
 from tallynet.voter_protocol.bodies import Status
@@ -36,7 +38,10 @@ RETRY_DELAY_SECONDS = 2.0  # after a visit that has not registered the phone, or
 REVOKED_DELAY_SECONDS = 60.0  # only a recovery can revert a removal
 LAG_DELAY_SECONDS = 0.1  # after a visit to a server that lacks a result which another one has
 FETCH_TIMEOUT_SECONDS = 60.0  # a poll starts the next fetch
+RECORD_TIMEOUT_SECONDS = 300.0  # its three requests are not resumable
+MAX_RECORD_COUNT = 4  # a learner reads those of its checkpoint and of the last final round
 
+_Key = TypeVar("_Key")
 _Result = TypeVar("_Result")
 
 
@@ -48,10 +53,19 @@ class _ChainState:
     watch: PresenceWatch
     status: Status | None = None  # the newest whose results the phone has
     was_ready: bool = False
-    # Of the round that was open at the proof of freshness.
-    sent_digests: dict[bytes, bool] = field(default_factory=dict)
+    # By round and digest, whether a vector that the phone has not stored may have been sent.
+    sent_digests: dict[tuple[int, bytes], bool] = field(default_factory=dict)
+    records: dict[int, Response] = field(default_factory=dict)  # of final rounds
     # By round, the start of the last fetch that has found its labels lost.
     loss_times: dict[int, float] = field(default_factory=dict)
+
+
+def _store_entry(entries: dict[_Key, _Result], key: _Key, value: _Result, max_count: int) -> None:
+    """Beyond `max_count`, it evicts the entry that was stored least recently."""
+    entries.pop(key, None)
+    entries[key] = value
+    if len(entries) > max_count:
+        del entries[next(iter(entries))]
 
 
 class RunningPhone:
@@ -135,7 +149,7 @@ class RunningPhone:
         attempts = (a for key, a in record.attempts.items() if matches_vote_digest(key, digest))
         attempt = max(attempts, default=0)
         if round_number <= self.last_decided_round:
-            return self._check_decided_vote(round_number, record, attempt)
+            return self._check_decided_vote(round_number, digest, record, attempt)
         is_taken, stored_digest = self._stored_vote_state == "admitted", self._get_vote_digest()
         if attempt >= self.attempt:
             if stored_digest != digest:  # only a stored vector is sent again after an abort
@@ -161,6 +175,15 @@ class RunningPhone:
         if labels is None:
             self._start_fetch(("labels", round_number), partial(self._fetch_labels, round_number))
         return labels
+
+    def read_final_record(self, round_number: int) -> Response | None:
+        """Return None while it is being fetched, or if a recovery has replaced the round."""
+        if (response := self._chain.records.get(round_number)) is not None:
+            _store_entry(self._chain.records, round_number, response, MAX_RECORD_COUNT)
+        elif round_number <= self.state.last_final_round:
+            fetch = partial(self._fetch_record, round_number)
+            self._start_fetch(("record", round_number), fetch, RECORD_TIMEOUT_SECONDS)
+        return response
 
     def are_labels_lost(self, round_number: int, start_time: float) -> bool:
         """Lost labels can return, so only a fetch that has begun since `start_time` counts."""
@@ -210,18 +233,23 @@ class RunningPhone:
 
         async def ask_server(session: Session, url: str) -> bool:
             is_sent = await check_vector_sent(session, url, round_number, digest)
-            self._chain.sent_digests[digest] = is_sent
+            record_answer(is_sent)
             return True
+
+        def record_answer(is_sent: bool) -> None:
+            key = (round_number, digest)
+            _store_entry(self._chain.sent_digests, key, is_sent, MAX_VOTE_RECORD_COUNT)
 
         assert self._chain.watch.freshness is not None
         if round_number > self._chain.watch.freshness.round_number:  # it has opened since the start
-            return VoteState.ALREADY_VOTED
-        if (is_sent := self._chain.sent_digests.get(digest)) is None:
+            record_answer(False)
+        if (is_sent := self._chain.sent_digests.get((round_number, digest))) is None:
             self._start_fetch(("inquiry", digest), ask_server)
             return VoteState.CATCHING_UP
         return VoteState.PENDING if is_sent else VoteState.ALREADY_VOTED
 
     def _store_vote(self, vector: Vector, digest: bytes) -> StoredVote:
+        self._chain.sent_digests.pop((self.state.last_final_round + 1, digest), None)
         task = self.open_task
         vote = StoredVote(task, PayloadCodec(task).encode_payload(Labels(vector)))
         if (old := self.state.vote) is not None and (old_digest := self._get_vote_digest()):
@@ -242,11 +270,11 @@ class RunningPhone:
         return self.state.last_final_round + (self._stored_vote_state == "admitted")
 
     def _check_decided_vote(
-        self, round_number: int, record: VoteRecord, attempt: int
+        self, round_number: int, digest: bytes, record: VoteRecord, attempt: int
     ) -> VoteResult:
         if attempt:
             return VoteResult(VoteState.ACKNOWLEDGED, attempt)
-        if record.is_complete:
+        if record.is_complete or self._chain.sent_digests.get((round_number, digest)) is False:
             is_taken = record.is_counted or record.attempts  # as while the round was open
             return VoteResult(VoteState.ALREADY_VOTED if is_taken else VoteState.ROUND_CLOSED)
         if round_number <= self.state.last_final_round:  # otherwise a visit confirms it
@@ -261,11 +289,16 @@ class RunningPhone:
             return None if self.state.has_other_hash(round_number, decision_hash) else labels
         return None
 
-    def _start_fetch(self, key: Hashable, fetch: Callable[[Session, str], Awaitable[bool]]) -> None:
+    def _start_fetch(
+        self,
+        key: Hashable,
+        fetch: Callable[[Session, str], Awaitable[bool]],
+        timeout_seconds: float = FETCH_TIMEOUT_SECONDS,
+    ) -> None:
         async def run_fetch() -> None:
             start_time = self._platform.read_time()
             try:
-                await self.try_servers(fetch, FETCH_TIMEOUT_SECONDS)
+                await self.try_servers(fetch, timeout_seconds)
             except RefusedError as error:
                 if error.code == "labels_lost" and isinstance(key, tuple):
                     self._chain.loss_times[key[1]] = start_time
@@ -283,6 +316,12 @@ class RunningPhone:
         base = None if previous is None else previous.labels
         self._labels.accept_labels(await fetch_old_labels(session, url, round_number, base))
         self._chain.loss_times.pop(round_number, None)
+        return True
+
+    async def _fetch_record(self, round_number: int, session: Session, url: str) -> bool:
+        if round_number <= self.state.last_final_round:  # otherwise a recovery has replaced it
+            response = await read_record(round_number, session, url)
+            _store_entry(self._chain.records, round_number, response, MAX_RECORD_COUNT)
         return True
 
     async def _fetch_participation(self, round_number: int, session: Session, url: str) -> bool:

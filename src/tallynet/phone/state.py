@@ -207,6 +207,8 @@ class PhoneState(Struct, kw_only=True):
         if self.vote and self.vote.receipt and round_number == self.last_final_round + 1:
             self.unchecked_receipts.append(UncheckedReceipt(self.vote.receipt, result.certificate))
             del self.unchecked_receipts[:-MAX_UNCHECKED_COUNT]
+        if record := self.vote_records.get(round_number):
+            record.final_attempt = result.statement.attempt
         self._discard_open_round()
         if isinstance(result.statement, FinalResult):
             self._archive_final_result()

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from tallynet.protocol.environment.timing import DEFAULT_TIMING
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, Settings
@@ -141,6 +142,8 @@ class Routes:
         await self._wait_until_final(round_number, parse_timeout(request))
         if (record := self._requests.get_record(round_number)) is None:
             raise ApiError(404, "round_not_open", f"round {round_number} is not open yet")
+        if request.phone is not None and parse_boolean(request, "omit_participants"):
+            record = replace(record, participants=[])  # the phone takes them from the decision
         return build_json_response(record)
 
     async def get_labels(self, request: Request) -> Response:
