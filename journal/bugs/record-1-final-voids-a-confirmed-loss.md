@@ -6,4 +6,5 @@
 - **Fix:** If a `Final` has recorded the confirmation and lists such a peer, the command submits the batch once more. The next decision has a poll, or belongs to a round in which the lost server has not voted.
 - **Rejected:** The chain could ignore that `Final`'s list, but a running server that then restarted would be removed without a handover. The proposer could leave such a batch to a checkpoint, but quick rounds have none.
 - **Cost:** With `--confirm-loss` for a running peer, the command can wait for one more decision. A program that calls `submit_removals` itself must repeat the batch.
+- **Script:** The finder's script reads the first decision that has the batch, so it still prints FAULT, although the command now reports the removal. A copy that reads the last one prints OK.
 - **Test:** `tests/cli/test_confirmed_loss.py`.
