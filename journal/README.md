@@ -280,6 +280,9 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [design-9: a broken invariant left no reason, and failed no simulation](bugs/design-9-broken-invariants-leave-no-reason.md)
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
 - [devices-1: a running phone on a thin link never got the record of a large round](bugs/devices-1-record-on-a-thin-link.md)
+- [devices-2: behind a shared URL, a new IP address cost a running phone its vote](bugs/devices-2-shared-url-counted-as-one-server.md)
+- [devices-4: a vote did not resume after a silent cut](bugs/devices-4-upload-left-the-server-with-its-parts.md)
+- [devices-6: an expired TLS root stranded Python phones](bugs/devices-6-expired-tls-root.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
 - [disk-3: an idle peer did not notice a deleted `state/`](bugs/disk-3-idle-peer-misses-deleted-state.md)

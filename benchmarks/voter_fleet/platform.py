@@ -44,6 +44,10 @@ class VisitPlatform:
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
+    def leave_server(self, url: str) -> None:
+        if url == self._url:
+            self.close()
+
     async def register_signing_key(self) -> None:
         """A ticket has the key."""
 

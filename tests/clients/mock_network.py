@@ -39,6 +39,7 @@ class Request(NamedTuple):
     query: dict
     body: Body
     authorization: str = ""
+    client_port: int = 0  # it identifies the connection
 
 
 class RawAnswer(NamedTuple):
@@ -227,8 +228,9 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         _, server, _, route = url.path.split("/")
         body = decode_body(self.rfile.read(int(self.headers.get("Content-Length", 0))))
         query = dict(urllib.parse.parse_qsl(url.query))
+        authorization, port = self.headers.get("Authorization", ""), self.client_address[1]
         answer = self.server.network.handle_request(
-            Request(int(server), route, query, body, self.headers.get("Authorization", ""))
+            Request(int(server), route, query, body, authorization, port)
         )
         self.close_connection = answer.missing_size > 0
         with contextlib.suppress(OSError):  # the phone has stopped reading

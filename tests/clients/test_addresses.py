@@ -1,10 +1,16 @@
 """A phone connects in any network, and recovers from a server list that it cannot use."""
 
+import asyncio
+import collections
+import contextlib
+import random
 import socket
 import socketserver
 import ssl
 import threading
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 from cryptography import x509
@@ -12,6 +18,8 @@ from msgspec.structs import replace
 
 from tallynet.cluster.gateway_authority import GatewayAuthority
 from tallynet.phone import transport
+from tallynet.phone.failover import Failover, ServerHints
+from tallynet.phone.platform import HttpRequest, ServerError
 from tallynet.voter_protocol.bodies import Body
 from tallynet.voter_protocol.certificates import Signed
 from tallynet.voter_protocol.keys import derive_signing_key
@@ -19,16 +27,26 @@ from tests.clients.java import start_command_loop
 from tests.clients.mock_network import (
     SERVER_COUNT,
     TASK,
+    RawAnswer,
     build_error,
     generate_vector,
     serve_mock_network,
 )
 from tests.clients.phones import JavaPhone, PythonPhone
+from tests.cluster.support import HANG_TIMEOUT_SECONDS
 from tests.gateway.certificates import create_certificate, encode_pem
 
 
 def replace_urls(network, old, new):
     return tuple(replace(s, url=s.url.replace(old, new)) for s in network.server_list.servers)
+
+
+def publish_shared_url(network, phone):
+    servers = network.server_list.servers
+    network.publish_list(servers=tuple(replace(s, url=servers[0].url) for s in servers))
+    for _ in range(2):  # the first one begins at an old URL
+        phone.run_visit()
+    network.requests.clear()
 
 
 def create_other_root(tmp_path):
@@ -80,6 +98,25 @@ def test_visits_begin_at_different_fallback_addresses(network, phone):
     assert len(first_servers) > 1
 
 
+def test_fallback_omits_the_urls_of_the_newest_list(network, phone):
+    """phonetest-2. Each of them can cost a timeout, and the visit asks them anyway."""
+    phone.run_visit()
+    servers = network.server_list.servers
+
+    def answer_at_server_3(request, build_answer):
+        return build_answer() if request.server == 3 else build_error(404, "unknown_route")
+
+    network.publish_list(servers=servers[:3])
+    network.intercept_answers("state", answer_at_server_3, count=100)
+    assert phone.run_visit() == ["NOT_VOTED"]
+    network.requests.clear()
+    network.clear_interceptors()
+    network.intercept_answers("state", lambda *_: build_error(404, "unknown_route"), count=6)
+
+    assert phone.run_visit() == ["NOT_VOTED"]
+    assert [request.server for request in network.requests[1:6:2]] == [3, 3, 3]
+
+
 def test_phone_forgets_old_addresses_once_a_new_one_has_answered(network, phone):
     phone.run_visit()
     network.publish_list(
@@ -126,13 +163,104 @@ def test_damaged_list_file_does_not_pin_its_addresses(network, tmp_path, name):
 
 def test_refusal_behind_one_url_is_reported(network, phone):
     """reports-6."""
-    servers = network.server_list.servers
-    network.publish_list(servers=tuple(replace(s, url=servers[0].url) for s in servers))
-    for _ in range(2):  # the first one begins at an old URL
-        phone.run_visit()
+    publish_shared_url(network, phone)
     network.intercept_answers("state", lambda *_: build_error(403, "revoked"), count=2)
 
     assert phone.run_visit() == ["REFUSED revoked"]
+
+
+@pytest.mark.parametrize("answer", [build_error(404, "unknown_route"), Body()])
+def test_each_failure_behind_one_url_is_followed_by_a_new_connection(network, phone, answer):
+    """A load balancer chooses the server for each connection."""
+    publish_shared_url(network, phone)
+    network.intercept_answers("state", lambda *_: answer, count=SERVER_COUNT - 1)
+
+    assert phone.run_visit() == ["NOT_VOTED"]
+    assert len({request.client_port for request in network.requests}) == SERVER_COUNT
+
+
+def test_evidence_behind_one_url_takes_a_connection_for_each_server(network, phone):
+    """devices-3."""
+    network.decide_round(1, is_final=True)
+    publish_shared_url(network, phone)
+    network.decide_round(1, is_final=True, seed=7)
+
+    assert phone.run_visit()[-1] == "FORKED"
+    ports = {request.client_port for request in network.requests if request.body.evidence}
+    assert len(ports) == SERVER_COUNT
+
+
+def test_request_without_an_answer_closes_the_idle_connections(network):
+    """devices-2. After a change of the phone's address, they are all dead."""
+    barrier, url = threading.Barrier(3), network.server_list.servers[0].url
+    request = HttpRequest(url, "state", {}, None, network.server_list.tls_root, 60)
+
+    def answer_together(*_):
+        barrier.wait(HANG_TIMEOUT_SECONDS)
+        return RawAnswer(200, b"")
+
+    network.intercept_answers("state", answer_together, count=3)
+    network.intercept_answers("task", lambda *_: network.is_closed.wait() and RawAnswer(200, b""))
+    network.intercept_answers("read", lambda *_: RawAnswer(200, b""))
+    with contextlib.closing(transport.HttpsTransport()) as link, ThreadPoolExecutor(3) as executor:
+        list(executor.map(link.send_request, [request] * 3))
+        with pytest.raises(ServerError, match="no_answer"):
+            link.send_request(request._replace(route="task", socket_timeout_seconds=0.1))
+        link.send_request(request._replace(route="read"))
+
+    (last,) = network.list_requests("read")
+    assert last.client_port not in {item.client_port for item in network.list_requests("state")}
+
+
+def test_shared_url_fails_once_for_each_server_before_the_backoff():
+    """devices-2."""
+    delays, urls = [], ["https://shared"] * 3
+
+    async def sleep(seconds):
+        delays.append(seconds)
+
+    platform = Mock(random=random.Random(0), read_time=lambda: 0.0, sleep=sleep)
+    failover, delay_counts = Failover(platform, ServerHints(), 100), []
+    for _ in range(4):
+        url = asyncio.run(failover.select_server(urls))
+        failover.record_failure(url, ServerError("no_answer", "timeout"), urls)
+        delay_counts.append(len(delays))
+
+    assert delay_counts == [0, 0, 0, 1]
+
+
+def test_upload_stays_with_the_server_at_which_it_advances(network, phone):
+    """devices-4. The link cuts each connection after one part."""
+    part_counts = collections.Counter()
+
+    def cut_connection(request, build_answer):
+        part_counts[request.client_port] += bool(request.body.payload)
+        is_whole = len(request.body.payload) == request.body.transfer.size
+        if is_whole or part_counts[request.client_port] > 1:
+            return RawAnswer(200, b"cut", missing_size=3)
+        return build_answer()
+
+    phone.set_vote(1, generate_vector(50))
+    network.intercept_answers("vote", cut_connection, count=100)
+
+    assert phone.run_visit() == ["VOTED"]
+    first, *retries = network.list_requests("vote")
+    assert len({request.client_port for request in retries}) == 3
+    assert len({request.server for request in retries} - {first.server}) == 1
+
+
+def test_upload_leaves_a_server_at_which_it_has_stopped_advancing(network, phone):
+    def accept_first_part(request, build_answer):
+        servers = list(dict.fromkeys(item.server for item in network.list_requests("vote")))
+        if len(servers) == 1 or (len(servers) == 2 and request.body.transfer.offset):
+            return RawAnswer(200, b"cut", missing_size=3)
+        return build_answer()
+
+    phone.set_vote(1, generate_vector(50))
+    network.intercept_answers("vote", accept_first_part, count=100)
+
+    assert phone.run_visit() == ["VOTED"]
+    assert len([item for item in network.list_requests("vote") if item.body.transfer.offset]) == 4
 
 
 def test_vote_is_sent_whole_if_each_part_reaches_another_server(network, phone):
@@ -215,7 +343,8 @@ def test_phone_leaves_an_address_that_accepts_connections_and_does_not_answer(
         ) as server:
             threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
             try:
-                assert phone.run_visit(timeout=30) == ["VOTED"]
+                for _ in range(8):  # each begins at a random address
+                    assert phone.run_visit(timeout=30) == ["VOTED"]
             finally:
                 server.shutdown()
 
@@ -254,3 +383,20 @@ def test_certificates_are_valid_at_any_time_of_a_phone_clock(tmp_path):
     for certificate in (issued, x509.load_der_x509_certificate(authority.tls_root)):
         assert certificate.not_valid_before_utc.year < 1970
         assert certificate.not_valid_after_utc.year > 2106
+
+
+def test_both_clients_accept_an_expired_authority(tmp_path, phone, monkeypatch):
+    """devices-6. A list cannot replace it on a phone that no longer connects."""
+    authority = create_certificate("authority", issuer="authority", remaining_days=-1)
+    root = ssl.PEM_cert_to_DER_cert(encode_pem(authority).decode())
+    gateway = create_certificate("TLS", issuer="authority", is_authority=False)
+    (directory := tmp_path / "own").mkdir()
+    monkeypatch.setattr(GatewayAuthority, "__init__", lambda *_: None)
+    monkeypatch.setattr(GatewayAuthority, "tls_root", root, raising=False)
+    monkeypatch.setattr(GatewayAuthority, "issue_certificate", lambda *_: encode_pem(gateway))
+    with serve_mock_network(directory) as network:
+        network.enroll_phone(phone)
+
+        assert phone.run_visit(timeout=10) == ["NOT_VOTED"]
+        with pytest.raises(ssl.SSLCertVerificationError):  # as a Python phone of 0.3.0 does
+            transport.verify_server_certificate(network.server_list.servers[0].url, root)

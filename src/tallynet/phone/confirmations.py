@@ -67,6 +67,7 @@ class Confirmer:
                 await self._session.send_request(url, "confirmation", request)
             except SERVER_ERRORS as error:
                 log_failure(url, error)
+            self._session.platform.leave_server(url)
 
     def _sign_confirmation(self, result: Result) -> Signed:
         fields = result.round_number, self._session.state.voter, result.decision_hash

@@ -51,6 +51,9 @@ class BlockingHost:
     async def send_request(self, request: HttpRequest) -> tuple[int, bytes]:
         return await self._call_blocking(partial(self._transport.send_request, request))
 
+    def leave_server(self, url: str) -> None:
+        self._transport.leave_server(url)
+
     async def register_signing_key(self) -> None:
         if (registration := self._directory.registration) is not None and registration.is_due:
             with contextlib.suppress(ServerError):

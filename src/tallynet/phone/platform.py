@@ -56,6 +56,9 @@ class Platform(Protocol):
     async def send_request(self, request: HttpRequest) -> tuple[int, bytes]:
         """Return 200 or 202 and the complete content, or raise `ServerError`."""
 
+    def leave_server(self, url: str) -> None:
+        """Several servers can share `url`, so use a new connection, to its name's next address."""
+
     async def register_signing_key(self) -> None:
         """Send the key to a server, if the phone's entry in the registry may lack it."""
 

@@ -176,10 +176,13 @@ class Session:
             fetched = await self.platform.fetch_server_list(failover.remaining_seconds)
             if fetched and fetched.is_later_than(newest.sequence, newest.issue_time):
                 state.fallback_list = fetched
-        lists = (
-            item for item in (state.fallback_list, state.server_list) if item and item != newest
-        )
-        if endpoints := [(url, item) for item in lists for url in _list_urls(item)]:
+        endpoints = [
+            (url, item)
+            for item in filter(None, (state.fallback_list, state.server_list))
+            for url in _list_urls(item)
+            if item.tls_root != newest.tls_root or url not in _list_urls(newest)
+        ]
+        if endpoints:
             url, address_list = endpoints[failover.select_fallback_index(len(endpoints))]
             query: dict[str, int | str] = {"after": state.last_final_round, "decided": 1}
             try:
@@ -188,6 +191,7 @@ class Session:
                 pass
             except SERVER_ERRORS as error:
                 log_failure(url, error)
+                self.platform.leave_server(url)
 
     def _authorize_read(self, server_list: ServerList) -> str:
         access = Access(server_list.network_id, server_list.sequence, self.state.voter, self.ticket)

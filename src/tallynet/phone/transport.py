@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import random
 import re
 import socket
 import ssl
@@ -10,6 +11,7 @@ import urllib.parse
 from collections.abc import Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
+from typing import NamedTuple
 
 from tallynet.phone.platform import (
     CONNECT_TIMEOUT_SECONDS,
@@ -18,6 +20,7 @@ from tallynet.phone.platform import (
     IncompleteAnswerError,
     ServerError,
 )
+from tallynet.phone.tls_root import extend_root_validity
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
 from tallynet.runtime.dialer import Dialer
 from tallynet.runtime.hosts import resolve_host
@@ -40,6 +43,11 @@ class BodyCounters:
     received_bytes: int = 0
 
 
+class _LastAddress(NamedTuple):
+    address: str = ""
+    has_failed: bool = False
+
+
 class HttpsTransport:
     """Keeps its connections to the last server open. Several threads can use it at once."""
 
@@ -50,7 +58,7 @@ class HttpsTransport:
         self._lock = threading.Lock()
         self._endpoint: tuple[str, bytes] | None = None
         self._idle: list[_Connection] = []
-        self._failed_addresses: dict[str, str] = {}  # by host name: the last one
+        self._addresses: dict[str, _LastAddress] = {}  # by host name and port
         self._exchanges: set[_Exchange] = set()
         self._is_closed = False
 
@@ -60,6 +68,15 @@ class HttpsTransport:
             self._close_idle_connections()
             for exchange in self._exchanges:
                 exchange.cancel_request()
+
+    def leave_server(self, url: str) -> None:
+        """See `Platform.leave_server`."""
+        with self._lock, contextlib.suppress(ValueError):  # no request has used an invalid URL
+            netloc = urllib.parse.urlsplit(url).netloc
+            if last := self._addresses.get(netloc):
+                self._addresses[netloc] = last._replace(has_failed=True)
+            if self._endpoint and self._endpoint[0] == netloc:
+                self._close_idle_connections()
 
     def send_request(self, request: HttpRequest) -> tuple[int, bytes]:
         """See `Platform.send_request`."""
@@ -84,6 +101,10 @@ class HttpsTransport:
                 self._exchanges.remove(exchange)
                 self._counters.sent_bytes += len(request.body or b"") if exchange.status else 0
                 self._counters.received_bytes += len(exchange.content)
+                if connection.address:
+                    self._addresses[parts.netloc] = _LastAddress(connection.address)
+                if not exchange.is_complete and endpoint == self._endpoint:
+                    self._close_idle_connections()  # the phone's own address may have changed
                 if exchange.is_alive():
                     exchange.cancel_request()
                 elif exchange.is_complete and endpoint == self._endpoint and not self._is_closed:
@@ -92,11 +113,6 @@ class HttpsTransport:
                     connection.close()
         is_complete = exchange.is_complete  # first, since a cancelled thread may still append
         status, content = exchange.status, bytes(exchange.content)
-        if (
-            status in (0, HTTPStatus.TOO_MANY_REQUESTS)
-            or status >= HTTPStatus.INTERNAL_SERVER_ERROR
-        ):
-            self._leave_address(connection)
         if status == 0:
             raise ServerError("no_answer", exchange.failure)
         if status not in (HTTPStatus.OK, HTTPStatus.ACCEPTED):
@@ -112,16 +128,10 @@ class HttpsTransport:
                 self._close_idle_connections()
             if self._idle:
                 return self._idle.pop()
-        connection = _Connection(*endpoint, self._source_host)
-        connection.failed_address = self._failed_addresses.get(connection.host, "")
+        netloc, tls_root = endpoint
+        connection = _Connection(netloc, extend_root_validity(tls_root), self._source_host)
+        connection.last_address = self._addresses.get(netloc, _LastAddress())
         return connection
-
-    def _leave_address(self, connection: "_Connection") -> None:
-        """Several servers can share a name, so the next request goes to its next address."""
-        if connection.shared_address:
-            with self._lock:
-                self._failed_addresses[connection.host] = connection.shared_address
-                self._close_idle_connections()
 
     def _close_idle_connections(self) -> None:
         while self._idle:
@@ -163,18 +173,22 @@ class _Connection(http.client.HTTPSConnection):
             ssl.VERIFY_X509_TRUSTED_FIRST | ssl.VERIFY_X509_PARTIAL_CHAIN
         )
         self._source_host = source_host
-        self.failed_address = ""  # it is tried last
-        self.shared_address = ""  # the one that it has connected to, if the name has several
+        self.last_address = _LastAddress()  # it is tried first, or last if it has failed
+        self.address = ""  # the one that it has connected to
         super().__init__(address, context=self._tls_context)
 
     def connect(self) -> None:
         """A server that is down costs less time than a handshake on a slow link may take."""
-        addresses = resolve_host(self.host)
-        if self.failed_address in addresses:
-            start = addresses.index(self.failed_address) + 1
-            addresses = addresses[start:] + addresses[:start]
+        addresses, last = resolve_host(self.host), self.last_address
+        if last.address in addresses:
+            start = addresses.index(last.address) + last.has_failed
+        else:  # a random one of the preferred family
+            indices = [i for i, a in enumerate(addresses) if (":" in a) == (":" in addresses[0])]
+            start = random.SystemRandom().choice(indices)
+        addresses = addresses[start:] + addresses[:start]
         with connect_socket(self._source_host, addresses, self.port, self.timeout) as tcp_socket:
-            self.shared_address = tcp_socket.getpeername()[0] if len(addresses) > 1 else ""
+            self.address = tcp_socket.getpeername()[0]
+            self.last_address = _LastAddress(self.address)
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             tcp_socket.settimeout(SOCKET_TIMEOUT_SECONDS)
             name = self.host.removesuffix(".")  # a certificate has no trailing dot

@@ -96,6 +96,7 @@ class VoteUploader:
                 start, part_size = 0, len(payload)
             elif not minimum <= start < len(payload):
                 raise VerificationError(f"offset is {start} after a part that ends at {stop}")
+            self._session.failover.record_upload(url, start // part_size)
             stop = start + part_size
 
     def _accept_receipt(self, answer: Body, open_attempt: int) -> Receipt:

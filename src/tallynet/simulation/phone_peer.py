@@ -140,6 +140,9 @@ class PhonePeer:
             raise parse_error(answer.status_code, answer.body, str(answer.retry_after_seconds))
         return answer.status_code, answer.body
 
+    def leave_server(self, url: str) -> None:
+        """Each simulated server has its own URL."""
+
     async def register_signing_key(self) -> None:
         """Every simulated phone is registered with one."""
 

@@ -43,8 +43,9 @@ class TlsExpiry:
             log_warning(
                 "gateway_certificate_expiring",
                 remaining_seconds=round(remaining_seconds),
-                reason=f"phones cannot connect once {TLS_CERTIFICATE_NAME} or the server list's "
-                "TLS root has expired; replace it, and restart the peer",
+                reason=f"phones cannot connect once {TLS_CERTIFICATE_NAME} has expired: replace "
+                "it, and restart the peer. If the server list's TLS root expires, which stops "
+                "Python phones of 0.3.0, run `tallynet gateway publish --tls-root`",
             )
         loop = asyncio.get_running_loop()
         self._timer = loop.call_later(WARNING_INTERVAL_SECONDS, self._warn_of_expiry)

@@ -5,8 +5,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 
@@ -26,28 +27,18 @@ final class AddressSelector extends SSLSocketFactory {
         }
     }
 
-    private final SSLSocketFactory delegate;
-    private final Map<String, Integer> failureCountsByHost = new ConcurrentHashMap<>();
-    // Of the names with several addresses: the index of the one that has accepted a connection.
-    private final Map<String, Integer> connectedIndicesByHost = new ConcurrentHashMap<>();
+    final SSLSocketFactory delegate;
+    private final Map<String, Integer> addressIndicesByHost; // of the next connection
 
-    AddressSelector(SSLSocketFactory delegate) {
+    AddressSelector(SSLSocketFactory delegate, Map<String, Integer> addressIndicesByHost) {
         this.delegate = delegate;
+        this.addressIndicesByHost = addressIndicesByHost;
     }
 
-    /**
-     * Returns a factory that connects to the next address of {@code host}, which several servers
-     * can share. It is a new one, so that the platform reuses no connection to the last address.
-     */
-    AddressSelector leaveAddress(String host) {
-        Integer index = connectedIndicesByHost.get(host);
-        if (index == null) {
-            return this;
-        }
-        AddressSelector selector = new AddressSelector(delegate);
-        selector.failureCountsByHost.putAll(failureCountsByHost);
-        selector.failureCountsByHost.put(host, index + 1);
-        return selector;
+    /** Returns the index of a random address of the preferred family, which the JDK lists first. */
+    private static int selectFirstIndex(InetAddress[] addresses) {
+        long count = Arrays.stream(addresses).filter(addresses[0].getClass()::isInstance).count();
+        return new SecureRandom().nextInt((int) count);
     }
 
     /** {@code connection} has an instance of this class as its socket factory. */
@@ -73,16 +64,15 @@ final class AddressSelector extends SSLSocketFactory {
                 String host = ((InetSocketAddress) endpoint).getHostString();
                 int port = ((InetSocketAddress) endpoint).getPort();
                 InetAddress[] addresses = InetAddress.getAllByName(host);
-                int index = failureCountsByHost.getOrDefault(host, 0) % addresses.length;
+                int index =
+                        addressIndicesByHost.computeIfAbsent(host, k -> selectFirstIndex(addresses))
+                                % addresses.length;
                 try {
                     super.connect(new InetSocketAddress(addresses[index], port), timeoutMillis);
                 } catch (IOException error) {
                     close();
-                    failureCountsByHost.put(host, index + 1);
+                    addressIndicesByHost.put(host, index + 1);
                     throw new AddressException(error, addresses.length);
-                }
-                if (addresses.length > 1) {
-                    connectedIndicesByHost.put(host, index);
                 }
             }
         };

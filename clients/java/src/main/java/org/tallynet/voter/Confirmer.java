@@ -109,6 +109,7 @@ final class Confirmer {
             } catch (ServerFailure | FormatException failure) {
                 Visit.logFailure(server, failure);
             }
+            gateways.leaveServer(server);
         }
     }
 

@@ -2,6 +2,7 @@ package org.tallynet.voter;
 
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,13 +22,17 @@ final class Failover {
     private static final int QUICK_CONNECT_COUNT = 2;
     private static final int QUICK_CONNECT_TIMEOUT_MILLIS = 1_500;
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+    private static final List<String> LINK_FAILURE_CODES =
+            Arrays.asList("interrupted", "no_answer", "timeout");
 
     private final Random random = new SecureRandom();
     private final long deadlineMillis;
     private final Map<String, Long> retryTimesByUrl;
-    private final Set<String> failedUrls = new HashSet<>();
+    private final Map<String, Integer> passFailureCountsByUrl = new HashMap<>();
+    private final Map<String, Integer> uploadedPartCountsByUrl = new HashMap<>();
     private final Set<String> overloadedUrls = new HashSet<>();
     private final Map<String, String> refusingUrlsByCode = new HashMap<>();
+    private String advancedUrl; // an upload has advanced there since its selection
     private int passCount;
     private int failureCount;
     private int fallbackIndex = -1;
@@ -56,17 +61,22 @@ final class Failover {
 
     /** Returns a random server that has not failed in this pass, or null at the deadline. */
     Server selectServer(List<Server> servers) throws InterruptedIOException {
+        String resumedUrl = advancedUrl;
+        advancedUrl = null;
         while (getRemainingMillis() > 0) {
             Server selected = null;
             int candidateCount = 0;
             long delayMillis = Long.MAX_VALUE;
             boolean isOverloaded = overloadedUrls.size() >= MAX_OVERLOADED_COUNT;
             for (Server server : servers) {
+                if (server.url.equals(resumedUrl)) {
+                    return server;
+                }
                 if (isOverloaded && !overloadedUrls.contains(server.url)) {
                     continue;
                 }
                 delayMillis = Math.min(delayMillis, getRetryDelayMillis(server));
-                if (!failedUrls.contains(server.url)
+                if (passFailureCountsByUrl.getOrDefault(server.url, 0) < countServers(server, servers)
                         && getRetryDelayMillis(server) == 0
                         && random.nextInt(++candidateCount) == 0) {
                     selected = server;
@@ -86,7 +96,7 @@ final class Failover {
                 return null;
             }
             sleepMillis(delayMillis);
-            failedUrls.clear();
+            passFailureCountsByUrl.clear();
             overloadedUrls.clear();
         }
         return null;
@@ -103,22 +113,41 @@ final class Failover {
         }
     }
 
-    void recordFailure(Server server, ServerFailure failure, List<Server> servers)
+    /** The server has {@code partCount} parts of the vote, which no other server can use. */
+    void recordUpload(Server server, int partCount) {
+        if (partCount > uploadedPartCountsByUrl.getOrDefault(server.url, 0)) {
+            uploadedPartCountsByUrl.put(server.url, partCount);
+            advancedUrl = server.url;
+        }
+    }
+
+    /** Returns whether the phone leaves the server. It stays while its upload advances there. */
+    boolean recordFailure(Server server, ServerFailure failure, List<Server> servers)
             throws RefusedException {
-        failedUrls.add(server.url);
         failureCount++;
+        if (server.url.equals(advancedUrl) && LINK_FAILURE_CODES.contains(failure.code)) {
+            return false;
+        }
+        advancedUrl = null;
+        uploadedPartCountsByUrl.remove(server.url);
+        passFailureCountsByUrl.merge(server.url, 1, Integer::sum);
         if ("overloaded".equals(failure.code)) {
             overloadedUrls.add(server.url);
         }
         if (failure.isPermanent()) {
             String otherUrl = refusingUrlsByCode.put(failure.code, server.url);
-            // Servers behind a load balancer share a URL.
-            boolean isShared = servers.stream().filter(s -> s.url.equals(server.url)).count() > 1;
+            boolean isShared = countServers(server, servers) > 1;
             if (servers.size() == 1
                     || otherUrl != null && (isShared || !otherUrl.equals(server.url))) {
                 throw new RefusedException(failure);
             }
         }
+        return true;
+    }
+
+    /** Servers behind a load balancer share a URL. */
+    private static long countServers(Server server, List<Server> servers) {
+        return servers.stream().filter(other -> other.url.equals(server.url)).count();
     }
 
     private static long readClockMillis() {

@@ -57,6 +57,11 @@ final class Gateways {
         return getAddressList().servers;
     }
 
+    /** Several servers can share a URL, so it is next asked over a new connection. */
+    void leaveServer(Server server) {
+        transport.leaveServer(server.url);
+    }
+
     /** {@code query} is empty or begins with an ampersand. A null {@code body} sends a GET. */
     Answer sendRequest(Server server, String route, String query, byte[] body)
             throws IOException, ServerFailure, RoundsReplaced {
@@ -69,9 +74,12 @@ final class Gateways {
      */
     void fetchListsFromFallback() throws IOException {
         List<Map.Entry<ServerList, Server>> endpoints = new ArrayList<>();
+        ServerList newest = getAddressList();
         for (ServerList list : new ServerList[] {state.fallbackList, state.serverList}) {
-            if (list != null && list != getAddressList()) {
-                list.servers.forEach(server -> endpoints.add(new SimpleEntry<>(list, server)));
+            for (Server server : list == null ? new ArrayList<Server>() : list.servers) {
+                if (!(newest.hasUrl(server.url) && Arrays.equals(list.tlsRoot, newest.tlsRoot))) {
+                    endpoints.add(new SimpleEntry<>(list, server));
+                }
             }
         }
         if (endpoints.isEmpty()) {
@@ -86,6 +94,7 @@ final class Gateways {
             // The visit begins again anyway.
         } catch (ServerFailure | FormatException failure) {
             Visit.logFailure(endpoint.getValue(), failure);
+            leaveServer(endpoint.getValue());
         }
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.net.MalformedURLException;
 import java.net.URL;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -14,6 +15,8 @@ import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSession;
@@ -44,6 +47,19 @@ final class HttpsTransport {
     // The platform reuses a connection only with the same factory.
     private AddressSelector socketFactory;
     private byte[] factoryRoot;
+    private final Map<String, Integer> addressIndicesByHost = new ConcurrentHashMap<>();
+
+    /** The next request to {@code url} takes a new connection, to the next address of its name. */
+    void leaveServer(String url) {
+        try {
+            addressIndicesByHost.computeIfPresent(new URL(url).getHost(), (host, i) -> i + 1);
+        } catch (MalformedURLException error) {
+            return; // no request has used it
+        }
+        if (socketFactory != null) {
+            socketFactory = new AddressSelector(socketFactory.delegate, addressIndicesByHost);
+        }
+    }
 
     /** Sends a GET with {@code authorization} if {@code body} is null, and otherwise a PUT. */
     Response sendRequest(
@@ -79,9 +95,6 @@ final class HttpsTransport {
         }
         boolean isComplete = exchange.isComplete; // first, since a cancelled thread may still append
         int status = exchange.status;
-        if (status == 0 || status == 429 || status >= 500) {
-            socketFactory = socketFactory.leaveAddress(exchange.connection.getURL().getHost());
-        }
         if (status == 0) {
             throw new ServerFailure("no_answer", exchange.failure);
         }
@@ -102,7 +115,7 @@ final class HttpsTransport {
     private SSLSocketFactory getSocketFactory(byte[] tlsRoot)
             throws IOException, GeneralSecurityException {
         if (!Arrays.equals(tlsRoot, factoryRoot)) {
-            socketFactory = new AddressSelector(createSocketFactory(tlsRoot));
+            socketFactory = new AddressSelector(createSocketFactory(tlsRoot), addressIndicesByHost);
             factoryRoot = tlsRoot;
         }
         return socketFactory;

@@ -35,7 +35,7 @@ final class Visit {
         gateways = new Gateways(phone, state, application, failover);
         downloader = new ResultDownloader(state, gateways, phone.backlog);
         tasks = new TaskFiles(phone, state, gateways, application);
-        uploader = new VoteUploader(state, gateways, tasks, key, voter);
+        uploader = new VoteUploader(state, gateways, failover, tasks, key, voter);
         confirmer = new Confirmer(state, gateways, tasks, application, key, voter);
     }
 
@@ -61,7 +61,9 @@ final class Visit {
                 failure = error;
             }
             logFailure(server, failure);
-            failover.recordFailure(server, failure, gateways.listServers());
+            if (failover.recordFailure(server, failure, gateways.listServers())) {
+                gateways.leaveServer(server);
+            }
             if (failover.getRetryDelayMillis(server) == 0) { // otherwise that address works
                 gateways.fetchListsFromFallback();
             }

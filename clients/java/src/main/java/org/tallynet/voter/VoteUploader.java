@@ -18,13 +18,17 @@ final class VoteUploader {
 
     private final PhoneState state;
     private final Gateways gateways;
+    private final Failover failover;
     private final TaskFiles tasks;
     private final SigningKey key;
     private final int voter;
 
-    VoteUploader(PhoneState state, Gateways gateways, TaskFiles tasks, SigningKey key, int voter) {
+    VoteUploader(
+            PhoneState state, Gateways gateways, Failover failover, TaskFiles tasks, SigningKey key,
+            int voter) {
         this.state = state;
         this.gateways = gateways;
+        this.failover = failover;
         this.tasks = tasks;
         this.key = key;
         this.voter = voter;
@@ -100,6 +104,7 @@ final class VoteUploader {
                 partSize = payload.length;
             } else {
                 offset = RecordReader.checkRange("offset", nextOffset, minimum, payload.length - 1);
+                failover.recordUpload(server, offset / partSize);
             }
         }
     }
