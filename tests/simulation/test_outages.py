@@ -201,10 +201,9 @@ def split_servers_after_offline_votes(holders, is_voting):
     return simulation, phones, voters
 
 
-@pytest.mark.parametrize(
-    ("holders", "is_healed", "is_voting"),
-    [([0], True, False), ([0], True, True), ([0, 1], False, False), ([0, 1], True, True)],
-)
+@pytest.mark.parametrize("is_voting", [False, True])
+@pytest.mark.parametrize("is_healed", [False, True])
+@pytest.mark.parametrize("holders", [[0], [0, 1]])
 def test_server_that_reaches_only_phones_drops_no_acknowledged_vote(holders, is_healed, is_voting):
     simulation, phones, voters = split_servers_after_offline_votes(holders, is_voting)
     if is_healed:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.dispersal import CellView
 from tallynet.simulation.budgets import count_interruptions
 from tests.simulation.support import (
@@ -187,7 +188,9 @@ def test_idle_peers_count_the_children_that_miss_a_running_parent():
     assert get_status(simulation, parent).progress.reachable_count == 12
 
 
-def test_vote_is_recovered_from_holders_that_the_abort_omits_and_that_return_before_the_close():
+@pytest.mark.parametrize("is_healed", [False, True])
+def test_vote_is_recovered_from_holders_that_the_abort_omits(is_healed):
+    """Without the heal, only one holder of the voter's new cell reaches them."""
     simulation, servers, (voter, *_) = start_fleet(12, 3, holders_per_cell=3)
     old_holders = simulation.chain.epoch.layout.get_cell(voter).holders
     others = sorted(set(servers) - set(old_holders))
@@ -196,7 +199,11 @@ def test_vote_is_recovered_from_holders_that_the_abort_omits_and_that_return_bef
     cut = cut_links(simulation, old_holders, others)
     submit_votes(simulation, others)
     simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
-    simulation.network.remove_cut(cut)
+    epoch = simulation.chain.epoch
+    cell = epoch.layout.get_cell(voter)
+    leader = cell.get_first_leader(epoch.height)
+    *_, searcher = (holder for holder in cell.iterate_holders(voter) if holder != leader)
+    cut.destinations -= PeerSet.from_indices(others if is_healed else [searcher])
 
     assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
 

@@ -75,17 +75,18 @@ def check_offline_votes(simulation, running_voters, offline_voters, is_healed, r
         simulation.scheduler.advance_time(HEAL_SECONDS)
     submit_votes(simulation, running_voters)
     participants = wait_for_participants(simulation, round_number)
-    assert participants >= set(running_voters) and list_abort_reasons(simulation)
-    assert participants >= set(offline_voters) or not is_healed
+    assert participants >= {*running_voters, *offline_voters} and list_abort_reasons(simulation)
 
 
-def test_round_that_needs_the_offline_votes_of_an_omitted_holder_ends_after_a_heal():
+@pytest.mark.parametrize("is_healed", [False, True])
+def test_round_that_needs_the_offline_votes_of_an_omitted_holder_counts_them(is_healed):
     simulation, phones = start_split_servers([4], range(4))
     admit_offline_votes(simulation)
     submit_votes(simulation, voters := {*range(4), *phones[:4]})
     wait_for_abort(simulation)
-    simulation.scheduler.advance_time(180)
-    heal_links(simulation)
+    if is_healed:
+        simulation.scheduler.advance_time(180)
+        heal_links(simulation)
 
     assert wait_for_participants(simulation) == voters | OFFLINE_VOTERS
 
@@ -121,7 +122,8 @@ def test_only_holder_is_cut_off_from_the_other_servers(fault, is_healed):
         simulation.stop_peers([4])
         simulation.start_peers([4] if is_healed else [])
 
-    check_offline_votes(simulation, phones, OFFLINE_VOTERS, is_healed)
+    has_holder = is_healed or fault != "stops"
+    check_offline_votes(simulation, phones, OFFLINE_VOTERS if has_holder else (), is_healed)
 
 
 def abort_without_old_holders(is_requested):
@@ -148,17 +150,17 @@ def test_server_of_another_cell_counts_the_votes_of_the_old_holders(is_requested
     assert voter in wait_for_participants(simulation, 1)
 
 
-def test_holders_that_are_three_hops_away_block_no_round():
-    simulation, _, cut, cell = abort_without_old_holders(is_requested=False)
+def test_holders_that_are_three_hops_away_supply_their_vote():
+    simulation, voter, cut, cell = abort_without_old_holders(is_requested=False)
     forwarder = max(cut.destinations - cell.voters)
     cut.destinations -= PeerSet.from_indices([forwarder])
     cut_links(simulation, [forwarder], cell.holders)
 
-    assert wait_for_participants(simulation, 1) >= set(cut.destinations)
+    assert wait_for_participants(simulation, 1) >= {voter, *cut.destinations}
 
 
 @pytest.mark.parametrize("forwarder_index", [30, 60])
-def test_holders_that_reach_one_peer_of_a_large_fleet_block_no_round(forwarder_index):
+def test_holders_that_reach_one_peer_of_a_large_fleet_supply_their_vote(forwarder_index):
     simulation, _, (voter,) = start_fleet(30, 1, outbound_only_count=90, holders_per_cell=3)
     old_holders = simulation.chain.epoch.layout.get_cell(voter).holders
     others = set(range(voter)) - set(old_holders)
@@ -170,7 +172,7 @@ def test_holders_that_reach_one_peer_of_a_large_fleet_block_no_round(forwarder_i
     candidates = list(cut.destinations - simulation.chain.epoch.layout.get_cell(voter).voters)
     cut.destinations -= PeerSet.from_indices([candidates[forwarder_index]])
 
-    assert wait_for_participants(simulation, 1) >= others
+    assert wait_for_participants(simulation, 1) >= {voter, *others}
 
 
 def test_half_of_the_old_holders_supply_all_votes():
@@ -208,7 +210,7 @@ def test_holder_that_has_rolled_back_does_not_hide_the_vote_of_the_other():
     check_offline_votes(simulation, phones, [voter], is_healed=True, round_number=1)
 
 
-def test_partly_connected_holder_blocks_no_round():
+def test_partly_connected_holder_supplies_the_offline_votes():
     simulation, (holder, *servers), _ = start_fleet(3, 0, outbound_only_count=18)
     phones = list(range(7, 21))
     simulation.stop_peers(servers)
@@ -218,7 +220,7 @@ def test_partly_connected_holder_blocks_no_round():
     start_peers(simulation, servers)
     submit_votes(simulation, servers + phones[6:])
 
-    assert wait_for_participants(simulation, 1) >= {*servers, *phones[6:]}
+    assert wait_for_participants(simulation, 1) >= {holder, *servers, *phones}
 
 
 def start_behind_slow_phone(uplink_kbps, holder, phone_count):

@@ -56,6 +56,7 @@ _DECODER = BoundedDecoder(Ping | Pong | _Request | _Reply)
 @dataclass
 class _Route:
     start_time: float
+    search_time: float  # of the first probe, or of the first one after `expiry`
     probe_time: float = -math.inf
     intermediary: int | None = None
     answer_time: float = -math.inf
@@ -99,8 +100,10 @@ class HolderTunnel:
             return False
         if self._round_number != epoch.round_number:
             self._round_number, self._routes = epoch.round_number, {}
-        route = self._routes.setdefault(holder, _Route(now))
+        route = self._routes.setdefault(holder, _Route(now, now))
         is_open = now < route.expiry
+        if route.search_time < route.expiry <= now:  # only its intermediary may have failed
+            route.search_time, route.probe_time = now, -math.inf
         interval = self._timing.compute_ping_interval(now - route.start_time)
         if now >= route.probe_time + interval * (1 if is_open else 0.5):
             route.probe_time, known = now, route.intermediary
@@ -122,10 +125,10 @@ class HolderTunnel:
         return next(filter(self.find_route, cell.list_connected_leaders(epoch.height)), None)
 
     def is_searching(self, holder: int) -> bool:
-        """Return whether the first probes of this round may still be answered."""
+        """Return whether the first probes for a new or an expired route may still be answered."""
         route = self._routes.get(holder)
         timeout = self._timing.ping_timeout_seconds
-        return route is not None and self._clock.now < route.start_time + timeout
+        return route is not None and self._clock.now < route.search_time + timeout
 
     def has_answered(self, holder: int) -> bool:
         """Return whether `holder` was last heard through another peer, and is probably running.
