@@ -281,6 +281,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [design-12: a freshness request got the certificate of another nonce](bugs/design-12-freshness-of-another-nonce.md)
 - [devices-1: a running phone on a thin link never got the record of a large round](bugs/devices-1-record-on-a-thin-link.md)
 - [devices-2: behind a shared URL, a new IP address cost a running phone its vote](bugs/devices-2-shared-url-counted-as-one-server.md)
+- [devices-3: behind a shared URL, evidence of a fork reached one server](bugs/devices-3-evidence-reached-one-server.md)
 - [devices-4: a vote did not resume after a silent cut](bugs/devices-4-upload-left-the-server-with-its-parts.md)
 - [devices-6: an expired TLS root stranded Python phones](bugs/devices-6-expired-tls-root.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)

@@ -13,6 +13,7 @@ from tallynet.protocol.genesis import Member, Settings
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.phone_changes import MAX_BATCH_PHONE_COUNT, PhoneBatch
 from tallynet.protocol.roles.voter.voter import Vote
+from tallynet.protocol.versions import NEWEST_VERSION
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.server_lists import derive_simulated_key
 from tallynet.simulation.simulation import Simulation
@@ -69,7 +70,14 @@ class _Simulation(Simulation):
 
 class Fleet:
     def __init__(
-        self, server_count=7, phone_count=20, listed=None, seed=0, absent_count=0, **settings
+        self,
+        server_count=7,
+        phone_count=20,
+        listed=None,
+        seed=0,
+        absent_count=0,
+        cluster_version=NEWEST_VERSION,
+        **settings,
     ):
         self.servers = list(range(server_count))
         self.listed = list(listed or self.servers)
@@ -86,7 +94,8 @@ class Fleet:
         settings = Settings(
             probe_count=PROBE_COUNT, class_count=5, task_digest=TASK.task_digest, **settings
         )
-        genesis = replace(build_genesis(settings, members), server_list=self.first_list)
+        genesis = build_genesis(settings, members, cluster_version=cluster_version)
+        genesis = replace(genesis, server_list=self.first_list)
         self.simulation = _Simulation(Scenario(seed=seed, genesis=genesis, timing=Timing()))
         self.phones = [self.create_phone(index) for index in indices]
         self.advance_time = self.simulation.scheduler.advance_time

@@ -63,7 +63,8 @@ TYPES_BY_ROLES = [
     (
         SERVERS,
         "PhoneAdmitRequest PhoneUploadRequest PhoneUpload PhoneAdmissions"
-        " SignatureRequest SignatureReply PhoneVectorRequest PhoneVectorReply SigningPhones",
+        " SignatureRequest SignatureReply PhoneVectorRequest PhoneVectorReply SigningPhones"
+        " ForwardedEvidence",
     ),
     (REGISTERED, "ChunkRequest SealedMessage"),
     (SERVERS, "InventoryRequest InventoryReply"),

@@ -317,6 +317,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     gateway.PhoneVectorRequest: Sender.is_server,
     gateway.PhoneVectorReply: Sender.is_server,
     gateway.SigningPhones: Sender.is_server,
+    gateway.ForwardedEvidence: Sender.is_server,
     gateway.TunneledMessage: Sender.is_registered,
     gateway.RunningPhones: Sender.is_server,
     gateway.RunningPhonesRequest: Sender.is_server,

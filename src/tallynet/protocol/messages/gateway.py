@@ -79,6 +79,14 @@ class SigningPhones(Message, tag=182):
     phones: PeerSet
 
 
+class ForwardedEvidence(Message, tag=185):
+    """A phone's certificate of a result that the sender's chain lacks. It needs version 8."""
+
+    certificate: bytes
+    list_sequence: int  # of the sender's newest server list
+    issue_time: int  # of that list
+
+
 class TunneledMessage(Message, tag=118):
     """From one listed server to another, through a third peer. See roles/gateway/tunnel.py."""
 

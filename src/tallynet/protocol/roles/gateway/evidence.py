@@ -1,11 +1,18 @@
 """The result certificates with which phones have shown that another chain exists, or may."""
 
+import contextlib
+import math
+
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.gateway import ForwardedEvidence
 from tallynet.protocol.roles.gateway.answers import RefusalError
 from tallynet.protocol.roles.gateway.chain_view import ChainView
-from tallynet.voter_protocol.certificates import Signed, verify_certificate
+from tallynet.protocol.versions import VERSION_8
+from tallynet.voter_protocol.certificates import Signed, VerificationError, verify_certificate
+from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import DecidedResult, FinalResult, Result, decode_statement
 
 
@@ -16,7 +23,11 @@ class Evidence:
     server. One suffices, since a certificate has no surplus signature and no server lies.
     """
 
-    def __init__(self, disk: Disk, history: History, view: ChainView) -> None:
+    def __init__(
+        self, environment: Environment, disk: Disk, history: History, view: ChainView
+    ) -> None:
+        self._environment = environment
+        self._forward_time = -math.inf
         self._disk = disk
         self._history = history
         self._view = view
@@ -43,6 +54,37 @@ class Evidence:
             self._certificates[name], self._verdict = certificate, (0, None)
             self._disk.write_row(Key(Table.EVIDENCE, 0, name), certificate.encode_record())
             self._disk.request_sync()
+            self._forward_time = -math.inf
+            self.check_timeouts()
+
+    def handle_message(self, _: int, message: ForwardedEvidence) -> None:
+        """A sequence can name two lists. The sender repeats the message once it has this one."""
+        lists, position = self._history.keyring.server_lists, message.list_sequence
+        if lists and (len(lists), lists[-1].content.issue_time) == (position, message.issue_time):
+            with contextlib.suppress(FormatError, VerificationError, RefusalError):
+                self.add_certificate(Signed.decode_record(message.certificate), True)
+                self._environment.outbox.notify_progress()  # the driver logs a contradiction
+
+    def check_timeouts(self) -> None:
+        """Repeat the earliest certificate that can count: a phone may reach only one server."""
+        history, clock = self._history, self._environment.clock
+        if not (self._certificates and clock.check_deadline(self._forward_time)):
+            return
+        self._forward_time = (
+            clock.now + self._environment.identity.timing.heartbeat_interval_seconds
+        )
+        clock.schedule_check(self._forward_time)
+        certificates = {
+            result.round_number: item
+            for item in self._certificates.values()
+            if self._may_contradict(result := _decode_result(item)) and self._is_trusted(item)
+        }
+        if certificates and history.epoch.settings.cluster_version >= VERSION_8:
+            newest = history.keyring.server_lists[-1].content
+            encoded = certificates[min(certificates)].encode_record()
+            message = ForwardedEvidence(history.height, encoded, newest.sequence, newest.issue_time)
+            for server in history.keyring.listed_servers & history.epoch.registry.acceptors:
+                self._environment.outbox.send_message(server, message)
 
     def find_contradicted_round(self) -> int | None:
         if self._verdict[0] != self._history.height:
@@ -78,13 +120,17 @@ class Evidence:
         )
 
     def _is_contradiction(self, result: Result) -> bool:
+        is_decided = result.round_number <= self._history.last_final_round
+        return is_decided and self._may_contradict(result)
+
+    def _may_contradict(self, result: Result) -> bool:
         later_lists = self._history.keyring.server_lists[result.list_sequence :]
         if any(
             0 < item.content.first_replaced_round <= result.round_number for item in later_lists
         ):
             return False
-        is_decided = result.round_number <= self._history.last_final_round
-        return is_decided and result.decision_hash != self._view.get_decision_hash(
+        is_undecided = result.round_number > self._history.last_final_round
+        return is_undecided or result.decision_hash != self._view.get_decision_hash(
             result.round_number
         )
 

@@ -13,6 +13,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.gateway import (
+    ForwardedEvidence,
     PhoneAdmissions,
     PhoneUploadRequest,
     PhoneVectorReply,
@@ -58,6 +59,7 @@ def build_plain_handlers(
         SignatureReply,
         PhoneVectorReply,
         SigningPhones,
+        ForwardedEvidence,
         RunningPhonesRequest,
     )
     return {
@@ -102,7 +104,7 @@ class Gateway:
             return "this server reaches no quorum" if lacks_quorum() else ""
 
         view = ChainView(environment.clock, disk, history, finality, height_states)
-        evidence = Evidence(disk, history, view)
+        self._evidence = evidence = Evidence(environment, disk, history, view)
         tunnel = Tunnel(environment, detector, random, history, key)
         self._collector = collector = CertificateCollector(
             environment, detector, history, view, tunnel
@@ -171,6 +173,7 @@ class Gateway:
             PhoneVectorReply: self._handle_vector_reply,
             RunningPhonesRequest: presence.handle_request,
             SigningPhones: self.access.handle_report,
+            ForwardedEvidence: evidence.handle_message,
             TunneledMessage: partial(tunnel.handle_message, self._dispatch_content),
         }
 
@@ -232,6 +235,7 @@ class Gateway:
         self._presence.check_timeouts()
         self._searches.check_timeouts()
         self.access.check_timeouts()
+        self._evidence.check_timeouts()
         if self._history.keyring.has_phones and not self.signer.explain_refusal():
             self._activity.check_timeouts()
             if self._vote_ids.index_next_batch():
