@@ -39,4 +39,4 @@ Votes that no stored sum replaces stay until their round expires, since a voter 
 
 - A sum from before the `Final` is not voided in a round that has reset its codec, since its votes may be undecodable.
 - A voided sum that lacked only some blobs served the other rows before. If the votes do not suffice either, no row is served until the missing blobs return.
-- A server that was only paused or cut off, and whose process outlives the others' restore, erases when it fetches the decision.
+- A server that was only absent checks only if [a tolerated loss can have taken the sum](../bugs/answers-9-returning-server-erases-the-last-votes.md), among up to 32 servers. After a larger loss or restore, it erases when it fetches the decision.

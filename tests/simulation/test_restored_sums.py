@@ -17,6 +17,7 @@ from tests.simulation.support import (
     admit_votes,
     count_sent_messages,
     deliver_message,
+    get_status,
     read_tally,
     record_order,
     request_checkpoint,
@@ -337,4 +338,30 @@ def test_voided_sum_is_restored_from_its_remaining_blobs_and_a_later_backup():
         start_peers(simulation, [server])
 
     simulation.wait_until(lambda: simulation.chain.get_ledger(1).sum, 600, "the restored sum")
+    check_tally_is_stored(simulation, servers)
+
+
+@pytest.mark.parametrize("fault", ["stop", "cut"])
+@pytest.mark.parametrize(
+    ("server_count", "outbound_count", "absent_count"), [(3, 9, 1), (8, 22, 2)]
+)
+def test_absent_server_keeps_its_votes_if_the_sum_is_lost_with_the_other_disks(
+    server_count, outbound_count, absent_count, fault
+):
+    """The loss is a tolerated one, and the outbound-only peers have the decision of the sum."""
+    simulation, servers, peers = start_servers(server_count, outbound_count)
+    status = get_status(simulation, 0)
+    absent = [p for p in servers if p not in (status.proposer, status.cell_leader)][:absent_count]
+    run_round(simulation, peers)
+    simulation.scheduler.advance_time(1.5)  # the decision is fsynced, and the fold has not begun
+    (simulation.stop_peers if fault == "stop" else simulation.cut_off_peers)(absent)
+    wait_for_sum(simulation)
+    lost = sorted(set(servers) - set(absent))
+    for server in lost:
+        simulation.wipe_peer(server)
+
+    simulation.network.cuts.clear()
+    simulation.start_peers(servers)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+
     check_tally_is_stored(simulation, servers)

@@ -2,7 +2,8 @@
 
 The keepers had fsynced the sum when it was recorded, but backups of different ages need not have
 it. Such a server therefore first collects the others' inventories of that round. If they cannot
-rebuild the sum, it has the proposer void it, and the votes are folded again.
+rebuild the sum, it has the proposer void it, and the votes are folded again. So does a server
+that was absent, if the others were too few for the tolerated loss.
 See journal/decisions/sums-after-restores.md.
 """
 
@@ -23,6 +24,8 @@ from tallynet.protocol.messages.blobs import (
     BlobInventoryReply,
     BlobInventoryRequest,
 )
+from tallynet.protocol.placement.keepers import MAX_SMALL_GROUP_SIZE
+from tallynet.protocol.placement.tolerated_loss import count_lost_servers
 from tallynet.protocol.records.batch import Sum
 from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX
 from tallynet.protocol.records.manifest import Manifest
@@ -87,7 +90,8 @@ class SumChecks:
             return False
         height = history.get_sum_height(round_number)
         is_restored = self._freshness.get_acceptor_status(height) is AcceptorStatus.WIPED
-        if not (is_restored or height < history.recovery_height):
+        is_recovered = height < history.recovery_height
+        if not (is_restored or is_recovered or self._has_missed_weak_sum(round_number, height)):
             return True
         if history.epoch.settings.cluster_version < VERSION_8:  # it has no inventories
             return self._has_share(round_number)
@@ -117,6 +121,15 @@ class SumChecks:
             check.add_inventory(reply.indices)
             check.fetch.handle_denial(sender)
             self._clock.schedule_check(self._clock.now)
+
+    def _has_missed_weak_sum(self, round_number: int, height: int) -> bool:
+        """Return whether a tolerated loss since `height` can have taken a sum that it lacks."""
+        registry = self._history.epoch.registry
+        if (count := len(registry.servers)) > MAX_SMALL_GROUP_SIZE or self._has_share(round_number):
+            return False
+        keepers = registry.servers & self._history.get_decision(height).reachable
+        other_count = len(keepers) - (self._index in keepers)
+        return 4 * (other_count - count_lost_servers(len(registry.acceptors), count)) < count
 
     def _check_sum(self, stored: Sum) -> bool:
         if (number := stored.round_number) not in self._checks:
