@@ -154,6 +154,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Runs of a sleeping fleet](decisions/sleeping-fleet.md)
 - [Proposals that outlast the timeouts](decisions/slow-proposals.md)
 - [ret-100: repair paused for round trips, so removals missed the simulator's limit](decisions/slow-removal-on-thin-links.md)
+- [Cells too small for a random loss](decisions/small-cells.md)
 - [Where a round's time goes](decisions/speed.md)
 - [A server with partial links can end a round without the votes of the others](decisions/split-servers.md) (superseded by [the holder tunnel](decisions/holder-tunnel.md))
 - [Stable leaders with a pre-vote](decisions/stable-leaders.md)
@@ -201,6 +202,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [answers-6: a signed read ignored the ticket's `network_id`](bugs/answers-6-read-ignores-the-tickets-network.md)
 - [answers-7: a power loss could restore the staged copy of `peer.key`](bugs/answers-7-staged-key-returns-after-a-power-loss.md)
 - [answers-8: the stored encoding of the largest tally could not be decoded](bugs/answers-8-sort-key-overflows.md)
+- [answers-9: a returning server erased the last votes of a lost sum](bugs/answers-9-returning-server-erases-the-last-votes.md)
 - [api-1: one HEAD request ended a peer](bugs/api-1-head-request-ends-peer.md)
 - [api-2: a read with an invalid permission cost a peer its votes](bugs/api-2-unchecked-permission.md)
 - [api-3: a relay got the token and the vote](bugs/api-3-relay-gets-token.md)
@@ -443,7 +445,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [known-2: a phone never synced its copied directory](bugs/known-2-phone-syncs-no-copied-key.md)
 - [known-3: `learn export` printed a distilled row without any label](bugs/known-3-export-prints-distilled-without-labels.md)
 - [known-4: a restart lists a damaged blob again](bugs/known-4-restart-lists-a-damaged-blob-again.md)
-- [known-5: a cell of a few whole copies counts as fully redundant (open)](bugs/known-5-small-cell-has-a-null-status.md)
+- [known-5: a cell of a few whole copies counted as fully redundant](bugs/known-5-small-cell-has-a-null-status.md)
 - [known-6: a recovery cannot reach a key rotation over 1,000 orders after the backup (open)](bugs/known-6-recovery-cannot-reach-a-late-rotation.md)
 - [labels-1: a late reply to an old poll refuted the reports of a mass loss](bugs/labels-1-stale-reply-refutes-a-loss.md)
 - [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)
