@@ -1,7 +1,5 @@
 """Repair pauses for the time in which it can have used a link, and not for round trips."""
 
-import pytest
-
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.blobs import BlobRequest
 from tallynet.protocol.services.blobs.service import MAX_ACTIVE_SEARCH_COUNT
@@ -40,9 +38,8 @@ def test_long_round_trips_leave_a_repair_within_the_liveness_limit():
     check_redundancy(simulation)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hang-630: one request for each blob")
 def test_new_keeper_fetches_a_small_tally_with_few_requests():
-    """A round with a checkpoint has 128 parts, however small its tally is."""
+    """hang-630: a round with a checkpoint has a blob for each part of its SUM stage."""
     simulation = start_network(4, PROMPT_CHANGES, probe_count=2_000)
     admit_votes(simulation, [0])
     request_checkpoint(simulation)

@@ -120,7 +120,7 @@ class TallyPlan:
         return bool(is_moved) and self.needs_fold
 
     def _is_sum_executor(self, peer: int, edge: Edge) -> bool:
-        history, bounds = self._history, list_sum_bounds(self.epoch.settings.probe_count)
+        history, bounds = self._history, list_sum_bounds(self.epoch.settings)
         part = bisect.bisect(bounds, edge.start) - 1
         if edge.stop > bounds[part + 1]:
             return False

@@ -28,12 +28,15 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.placement.placement import PROPOSER_COUNT
+from tallynet.protocol.versions import VERSION_8
 from tallynet.tally.vector import split_range
 
 # A MERGE task receives about this many times the bytes that one task below it produces.
 MERGE_LOAD_FACTOR = 3
 # Part of the disk format, like all part bounds: `Final.tally_digest` hashes the parts.
 SUM_PART_COUNT = 128
+# From cluster version 8, fewer probes have fewer parts, since each blob costs its own requests.
+MIN_SUM_PART_COUNT, PROBES_PER_SUM_PART = 12, 390
 # Each keeper hears from every STORE task. So above this number, each joins several MERGE tasks.
 MAX_STORE_TASK_COUNT = 64
 
@@ -84,9 +87,12 @@ class _Stage:
 
 
 @lru_cache(maxsize=1)
-def list_sum_bounds(probe_count: int) -> list[int]:
+def list_sum_bounds(settings: Settings) -> list[int]:
     """They do not depend on the layout, so a part's running sum outlives a height."""
-    return split_range(0, probe_count, min(SUM_PART_COUNT, probe_count))
+    probe_count, part_count = settings.probe_count, SUM_PART_COUNT
+    if settings.cluster_version >= VERSION_8:
+        part_count = min(part_count, max(MIN_SUM_PART_COUNT, probe_count // PROBES_PER_SUM_PART))
+    return split_range(0, probe_count, min(part_count, probe_count))
 
 
 def iterate_sum_executors(layout: Layout, part: int) -> Iterator[int]:
@@ -99,7 +105,7 @@ def list_sum_parts(settings: Settings, layout: Layout, peer: int, rank: int) -> 
     """Return the parts of the SUM stage whose executor number `rank`, from 0, is `peer`."""
     return [
         part
-        for part in range(len(list_sum_bounds(settings.probe_count)) - 1)
+        for part in range(len(list_sum_bounds(settings)) - 1)
         if peer in itertools.islice(iterate_sum_executors(layout, part), rank, rank + 1)
     ]
 
@@ -125,7 +131,7 @@ def _plan_stages(
             bounds += split_range(start, stop, min(split_count, stop - start))[1:]
         add_stage(TaskKind.MERGE, split_range(0, below.group_count, group_count), bounds)
     if has_sum:
-        bounds = list_sum_bounds(settings.probe_count)
+        bounds = list_sum_bounds(settings)
         stages.append(_Stage(TaskKind.SUM, [0, 1], bounds, PROPOSER_COUNT))
     tally_bounds = stages[-1].part_bounds
     step = 1 if has_sum else -(-stages[-1].part_count // MAX_STORE_TASK_COUNT)
