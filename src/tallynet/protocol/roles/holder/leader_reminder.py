@@ -3,6 +3,8 @@
 Leaders and the proposer keep their roles in memory only, and start them on request. So after a
 restart or a decision, only the ledger and the holders' logs show that the round has votes. The
 leader's reports then make the proposer activate the leaders of the other cells.
+
+If no holder reaches the quorum, the other servers ask once the listed votes should be final.
 """
 
 import math
@@ -37,6 +39,8 @@ class LeaderReminder:
         has_earlier_votes = is_holder and (epoch.ledger.voters or epoch.ledger.released)
         has_stored_votes = has_earlier_votes or acceptor.state.log.entries
         self._start_time = -math.inf if has_stored_votes else math.inf
+        if not is_holder and epoch.ledger.voters and epoch.is_server(environment.identity.index):
+            self._start_time = self._clock.now + self._compute_final_delay(epoch)
 
     def request_leader(self) -> None:
         """Call it on every check while this peer is ready and requests no admission itself."""
@@ -52,3 +56,13 @@ class LeaderReminder:
         delay = self._timing.max_retry_delay_seconds
         if (leader := self._request.select_recipient(leaders, first_delay=delay)) is not None:
             self._outbox.send_message(leader, AdmitRequest(self._height, vote_id=None))
+
+    def _compute_final_delay(self, epoch: Epoch) -> float:
+        """Return the longest time for which a round with the listed votes waits for more."""
+        settings, registry = epoch.settings, epoch.registry
+        voters = epoch.ledger.voters & registry.indices
+        if registry.find_shortfall(voters, settings):
+            return math.inf
+        seconds = settings.straggler_timeout_seconds + self._timing.failover_timeout_seconds
+        is_target_met = len(voters) >= registry.compute_target(settings)
+        return seconds if is_target_met else seconds + settings.target_timeout_seconds
