@@ -117,3 +117,7 @@ None aborted. A refusal costs a TLS handshake, which is what the slowest servers
 Two runs of the schedule `month`, with all 50,000 probes but 8,000 phones, covered 35 days each. All 19 rounds were exact, with no abort and no failed visit. On the first seed, the registry grew to 11,859 and a round from 27 h to 76 h, and both were still growing.
 
 I had started with 40,000 phones, at the lowest priority on a saturated machine. It got about three cores, and would have needed hours, so I stopped it after four rounds. Those were exact and without an abort, but 329 visits failed and one decision took 52 s; I did not examine those, beyond the lack of CPU time.
+
+That run left no logs, so a later developer tried to provoke such a decision in the simulator, on the code after 0.3.0: 7 servers and 60 phones shared three cores, whose CPU times were multiplied from the last vote on.
+For factors of 1, 10, 30, 100 and 300, the decision took 0.5, 0.75, 1.25, 5.25 and 20.75 s, with every vote and no abort (simulated). So it grows about in proportion, and no timeout adds a stall.
+The failed visits match the second run under overload above, in which servers on three cores refused 45%. That makes the lack of CPU time a sufficient cause, but it is no trace: the simulator has no TLS and no counting of 40,000 votes.
