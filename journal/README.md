@@ -47,6 +47,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Who loses when a gateway's budget is exhausted](decisions/fair-budgets.md)
 - [Fallback addresses of a phone](decisions/fallback-addresses.md)
 - [The round at the bare server's time](decisions/fast-round.md)
+- [The fault check after 0.3.0](decisions/fault-check-after-0.3.0.md)
 - [Fleets with few servers](decisions/few-servers.md)
 - [Tests that failed at random](decisions/flaky-tests.md)
 - [Adding the batches of a round, and storing the sum](decisions/folds.md)

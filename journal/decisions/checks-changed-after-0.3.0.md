@@ -23,7 +23,7 @@ no commit, and no further model has read those. Earlier changes are in [weakened
 | `test_visits.py`, three tests | `state` now precedes `enrollment`. | No enrollment got 429 or 503, and an extra request passed in a resumed download. | b8cb79fa: both routes are refused, and the download lists all of its requests. |
 
 The new rule of inclusion for real processes (`checks/inclusion.py`) exempts every voter if any peer has a link fault. The reviewer of votes noted that it, and the simulator's late
-voter, could not see three of its finds. The exemption remains.
+voter, could not see three of its finds. The exemption is [narrowed](fault-check-after-0.3.0.md) since.
 
 ## The task's file
 
@@ -62,3 +62,38 @@ A tester that wrote none of them, a model, read each changed test. It found thes
 | `test_voter_whose_tally_read_has_evicted_its_link_is_waited_for` | Its read came after 60 s, not 3 s, since early leases keep the link in use. | The case of 3 s is back, without the check that the link was evicted. |
 | `test_large_proposal_goes_to_a_spare_and_not_to_the_standby` | It runs in cluster version 7 only. | Accepted: version 8 has another mechanism, with its own tests. |
 | The simulator's check of recoveries | It excuses the votes that a round gives up after 300 s without a majority of the servers. | Accepted as the documented bound ([vote-904](../bugs/vote-904-inventory-misses-a-fetched-fragment.md)). |
+
+## The checks that were relaxed before 0.3.0
+
+A model that had written none of them read each relaxation since `c73fe01` against today's code. No further model has read its own changes, which are those of the first table.
+
+| check | now | result |
+| --- | --- | --- |
+| The overload on one core (seeds 7012 and 7041) | Restored as the fleet `phones_one_core`. Its phones keep the longer TLS timeouts after failures, which the voter protocol prescribes. | Seed 7012 passes, with 60 s of faults. |
+| The soak of 20 rounds (seed 7090) | Run again, since hang-820 is fixed | It passes. |
+| The budget of checkpoints that record a final sum | Only the first for each round is free. One that registers phones stays free, since each needs a join or a return. | `test_budgets.py` |
+| The liveness core after any verdict on orders | It grows only after an expiry or a change of the quorum. | See below. |
+| The liveness core with recovered votes | It got a majority of the servers always. It now gets none if their voters are in the core, are always on and have their disks. | No new seed had such a core. |
+| `test_pacing.py` (7000e00a) | It answered any ping at once, so a wait of a small vote would not have shown. It now allows one only behind the first fragment of over 14.6 KB. | It passes. |
+| `test_split_servers`, `test_outages`, `test_split_cells` | They required the vote of a holder that only other peers reach after a heal, or not at all, although the tunnel now provides it. They require it without a heal again. | One case failed, and lost three votes: [durability-34](../bugs/durability-34-expired-route-is-not-searched-again.md), which is fixed. |
+| The rule of inclusion, and votes of aborted attempts | See [the fault check](fault-check-after-0.3.0.md). | |
+
+135 new seeds of up to 14 peers, from 7,500,000 on, and the stored runs of up to 12 peers passed with the stricter simulator, except seed 7500034, which also fails without it. Its `Final` lowered the quorum from 75% and registered a phone.
+The round needs that phone's confirmation, as documented, but the core lacked it. The core now covers the new registry under the round's own quorum. That is one more relaxation, and the run is stored.
+
+| confirmed as they are | reason |
+| --- | --- |
+| `test_bare_quorum` skips three phases. | They cost minutes. The whole seed was run once, and passes. |
+| `MESSAGE_REFUSED` ignores a tally message of an earlier height. | Its sender lags, which is no fault, and the message is still dropped. |
+| Phones need a quorum of gateways; five acceptors need four; a copy counts as a lost disk; a phone restores nothing; the deleted expected failures of disk-9, ret-34 and disk-5 | Each is a stated bound, which the older check would contradict. |
+| Required servers restart earlier in the phase with offline voters. | They start only if the others cannot decide. |
+| A lost last packet costs less; the margin above 32 servers | The first models the trailer that the transport sends. The second is replaced by the check of the tolerated loss on the disks. |
+| The callers of `remove_lost_servers` | Their recovered voters are offline, so the round needs most servers, or gives the votes up after 300 s. |
+| The cut of `test_partly_connected_holder…`; the aborts of `test_outages` | The earlier cut leaves no decision quorum. The limit of two aborts stands beside that of three interruptions. |
+| `test_codec_reset`, `test_own_vote`, `test_maintenance`, `test_folds`, `test_unfolded_rounds` | The wait or the checkpoint after a restart is what makes the status and the 409 true. |
+| `undocumented_reply` (seed 8251); `no_counts` at a minimum of 1 | Both answers are documented, and each is allowed only in its case. |
+| In the fault check's last phase, voters without an acknowledgement go first. | No run had failed, and nothing promises a visitor a round that closes at its quorum. |
+| The seed filter of 85fef689; the two ports of e57ebcb2; `test_duels`; `test_frontend`; the stored networks' waits; `faults.toml`; `test_placement` | The seeded bug must still be caught. The ports keep their assertions, the repeated report and the higher rate are harder, and `test_quorum.py` pins the rule. |
+| The sibling of `test_leader_redirects_no_fragment…` requires no request. | The original still requires one. |
+
+Not read again: the ports of the keyboard's held-out tests, and the external checks whose scripts are lost. The two false alarms, `_wait_for_repair` and hang-712, remain.

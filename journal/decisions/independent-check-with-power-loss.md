@@ -83,6 +83,6 @@ The faults did meet the changes. In both batches together, this many were propos
 - Faults beyond the bounds, `cluster recover`, key rotation, a change of the list's servers, `task restore`, and a change of `--minimum-label-votes` or of a cohort's minimum.
 - Java phones, uploads in parts, resumed downloads of labels, and `/v1/presence` and `/v1/inquiry` other than through the running phones.
 - Learners, damaged databases and tally permissions ran only in the `soak`, without changes of the settings.
-- An acknowledged vote of an *aborted* attempt may be missing, so no rule says whether it could have been recovered. The first final batch had 8 such votes, in seeds 8208 and 8220; they were not traced.
+- An acknowledged vote of an *aborted* attempt may be missing, so no rule says whether it could have been recovered. The first final batch had 8 such votes, in seeds 8208 and 8220; they were [traced later](fault-check-after-0.3.0.md#seeds-8208-and-8220), as far as that was possible.
 - The rule on confirmations assumes that every peer with a process has confirmed. That on a task switch checks neither cohorts nor that most servers have the file. That on expiry sees no late vote or confirmation.
 - The erasure of votes is taken from `last_erased_round`, not from the databases.

@@ -1,0 +1,53 @@
+# The fault check after 0.3.0
+
+The [check](../../benchmarks/fault_check/README.md) had no partial links, packet loss, wrong clocks, recoveries under load, key rotations, Java phones or uploads in parts. No rule covered a vote of an aborted attempt,
+and any link fault exempted every voter from the rule of inclusion. A model that had written none of the product or of the check added those.
+
+## Design
+
+| question | options | choice |
+| --- | --- | --- |
+| Partial links | A matrix in the emulator; a routing rule for each pair | The rules. They need no change of the C program. |
+| The true time of a decision under wrong clocks | Track each proposer's offset; exempt those rounds; step by whole days | Whole days, which the checker subtracts without knowing the proposer. Skews of seconds are left to the simulator. |
+| Recoveries | Restore old backups, and follow several chains; move all acceptors to complete copies | The move. It must lose no final round, so every rule still applies to one chain. `recoveries.py` has the old backups, and now runs with the fleets. |
+| The votes of a Java phone | Generate them in Java too; ask the driver | The JVM forwards each call of its application, so there is one generator. |
+| Which holders a vote has | Compute the layout with the product; count the servers with faults | The count, since the check imports no product code. It is exact for no layout: with several cells, two servers with faults exempt a vote. So `omitted_votes` counts the exempt ones, and each below was traced with the layout. |
+
+## Seeds 8208 and 8220
+
+The histories of their eight missing votes were not kept, a seed does not replay the timing, and the journal does not say which fleet they ran. **Wrong guess:** by the default order it is `phones_full_size`.
+But that order gives seed 8204 no phones, which it had. Three runs of that fleet on 0.3.0 had no abort; two on `9959936f` had one between them, and omitted no vote.
+
+The seeds then ran on 0.3.0 with the fleets of several cells, with 420 s of faults. Two of the first four runs, which had 21 aborts together, omitted votes:
+
+| run | votes | trace |
+| --- | --- | --- |
+| 8208, `phones_long_rounds` | 4 | The cell had the holders 0, 1 and 8, and 1 was wiped as the votes arrived. 0 and 8 stopped at second 115. The abort followed at 120, the `Final` at 127, and they returned at 130. |
+| 8220, `peers_long_rounds` | 2 | All four holders of a cell were paused from second 447 to 467. The abort released it at 461, and the `Final` followed at 466. |
+
+**In both, the holders were absent from before the abort until after the `Final`.** That is the [first limit of a recovery](../../docs/guarantees.md#aborts): a round that has its quorum does not wait for a released cell
+of which no holder answers, since nobody then knows that it has votes. The original eight are probably of this kind, but that cannot be shown any more.
+Today's code has the same limit: seeds 9010 and 9102 omitted 7 votes, whose holders returned 2 to 15 s after the `Final`. Each such round has its abort recorded.
+
+## Runs
+
+17 runs ended, on changing commits, with 40 to 420 s of faults, on a machine with a load of 40 to 700. Six of them drew mostly the new faults. None showed a bug of the product, and one failed a wrong rule.
+Three trials were stopped for mistakes of the new code, and `phones_overload` to free the machine. `peers_large`, `phones_full_size` and the two fleets for power loss have not run with the new faults.
+
+| | count |
+| --- | --- |
+| requests; final rounds; aborts | 341,795; 512; 26 |
+| episodes of partial links; of packet loss; clock steps | 28; 15; 69 |
+| moves with a recovery; key rotations | 11; 27 |
+| Java visits; parts of votes | 1,882; 11,104 |
+| votes under the rule of inclusion | 499 |
+| votes that were acknowledged before an abort of their round; omitted | 286; 7 |
+
+`recoveries` passed once, with seed 9301. Seeds 8208 and 8220 are among the runs, each with the fleet in which it had omitted votes on 0.3.0, and omitted none.
+
+## Mistakes of the check
+
+| seed | mistake | correction |
+| --- | --- | --- |
+| 9010 | `order_left_pending` still required an upgrade to apply with the next round, although it [waits for a silent acceptor](../bugs/operator-21-rolled-back-server-exits.md). | Only an acceptor's fault in the last 5 s before a `Final` excuses that round. The same history passes. No second model has read this. |
+| a first trial | The operator repeated `keys submit` for ever. It had applied the rotation, and failed for an order that a recovery had withdrawn. | It stops at that answer. The command's message named a wrong cause, and is corrected. |
