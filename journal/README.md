@@ -153,6 +153,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The simulator refused a correct `vote_unknown`](decisions/simulator-misses-local-admission.md)
 - [Faults and CPU time in the sizing simulation](decisions/sizing-model.md)
 - [Runs of a sleeping fleet](decisions/sleeping-fleet.md)
+- [A leader whose uplink is too slow for its cell](decisions/slow-leaders.md)
 - [Proposals that outlast the timeouts](decisions/slow-proposals.md)
 - [ret-100: repair paused for round trips, so removals missed the simulator's limit](decisions/slow-removal-on-thin-links.md)
 - [Cells too small for a random loss](decisions/small-cells.md)
@@ -427,7 +428,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-902: a holder that the polls reached through a relay counted as tunneled](bugs/hang-902-polled-holder-counts-as-tunneled.md)
 - [hang-903: a server in a crash loop keeps a round on thin links undecided](bugs/hang-903-crash-loop-outlasts-the-round.md)
 - [hang-906: the simulator expected a decision beyond the bounds for wiped disks](bugs/hang-906-chosen-checkpoint-that-nobody-learns.md)
-- [hang-908: the admissions stop in a first round with few servers (open)](bugs/hang-908-admissions-stop-with-few-servers.md)
+- [hang-908: the admissions stop in a first round with few servers](bugs/hang-908-admissions-stop-with-few-servers.md)
 - [hang-931: a silent mass loss passes for congestion](bugs/hang-931-mass-loss-passes-for-congestion.md)
 - [hang-932: a leader waits up to 6 s longer for a voter whose delegate it was](bugs/hang-932-former-delegate-waits-for-a-lost-voter.md)
 - [hang-941: a holder behind the tunnel prevented the abort for data that the tunnel does not fetch](bugs/hang-941-tunnel-hides-a-loss-that-it-cannot-repair.md)

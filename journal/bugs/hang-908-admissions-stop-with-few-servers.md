@@ -1,6 +1,6 @@
 # hang-908: the admissions stop in a first round with few servers
 
-- **Found by:** the final timing of `caf472da`, in one run of 1,000 real peers. `caf472da` and `1a01f7e3` then each stalled in three of three runs of that seed, so the speed work was not the cause.
+- **Found by:** the final timing of `caf472da`, in one run of 1,000 real peers. `caf472da` and `1a01f7e3` then each stalled in three of three runs of that seed, though without a healthy control. The cause is older than the speed work.
 
   ```sh
   scripts/uv run python -m benchmarks.harness.run slow_last_voter --peers 1000 --seed 12201 --rounds 3 --time-limit 120 \

@@ -80,7 +80,7 @@ That run had more restores and second uploads, and the same mean and worst uploa
 
 What remains in those traces:
 
-- A delegate sends up to 20 V of first fragments, and 6 V of labels. Without any fault in a round, the worst of 1,000 peers already sends about 14 V.
+- A delegate sends up to 20 V of first fragments, and 6 V of labels. Without any fault, the worst peer already sends [14 V](batched-large-votes.md) (simulated).
 - A slice's holder that returns restores the votes that the other side has admitted, 140 to 320 V in all. A thin voter's vote is rebuilt for that, although a substitute has the slice.
 - In round 4, the partition began during the proposal, and a relay sent 35 V of labels to the children of lost relays. The restores followed within 5 s, while the views were still changing. The proposer already demands none once it knows that it lacks a quorum.
 
