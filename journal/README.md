@@ -684,6 +684,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [pilot-4: a cohort minimum waits for servers that never vote](bugs/pilot-4-cohort-minimum-waits-for-servers.md)
 - [record-1: a `Final` voided the confirmed loss of a server that had voted](bugs/record-1-final-voids-a-confirmed-loss.md)
 - [record-2: a running phone answered 202 for a vector that it had refused](bugs/record-2-refused-vector-became-pending.md)
+- [record-3: a running phone lost its vote while it tried a paused gateway](bugs/record-3-phone-fails-over-to-a-paused-gateway.md)
 - [recovery-31: signed reads hid a duplicate index, so its revocation removed the registered phone](bugs/recovery-31-signed-read-hides-a-duplicate-index.md)
 - [recovery-32: a phone that was updated between two recoveries kept replaced labels](bugs/recovery-32-updated-phone-keeps-rounds-of-a-lost-list.md)
 - [recovery-33: a running learner waited for a round that needed its own vote](bugs/recovery-33-running-learner-waits-for-a-replaced-round.md)

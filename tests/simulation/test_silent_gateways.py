@@ -2,8 +2,9 @@
 
 import pytest
 
+from tallynet.protocol.roles.gateway.answers import RefusalError
 from tests.simulation.late_voters import assert_vote_counts, start_with_late_voter
-from tests.simulation.support import TIMEOUT_SECONDS, admit_votes, cut_links
+from tests.simulation.support import TIMEOUT_SECONDS, admit_votes, cut_links, get_status
 
 
 def cut_off_gateway(simulation, voter, companion_offset):
@@ -38,3 +39,42 @@ def test_next_round_waits_for_the_phone_of_two_servers_that_are_cut_off_together
     admit_votes(simulation, servers)
 
     assert_vote_counts(simulation, voter, 60)
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.parametrize("paused_count", [1, 2])
+@pytest.mark.parametrize("departure", ["exit", "refusal"])
+def test_round_waits_for_a_phone_that_turns_to_gateways_which_have_long_been_paused(
+    departure, paused_count, is_resumed, monkeypatch
+):
+    """record-3. Each handshake takes the phone 15 s."""
+    simulation, voter = start_with_late_voter("phone", straggler_timeout_seconds=60)
+    phone, status = simulation.nodes[voter].process.phone, get_status(simulation, 0)
+    gateway = phone.list_gateways()[0]
+    assert gateway not in (status.proposer, status.cell_leader)
+    paused = sorted(set(range(voter)) - {gateway, status.proposer, status.cell_leader})
+    paused = paused[:paused_count]
+    for server in paused:
+        simulation.nodes[server].process.pause()
+    simulation.scheduler.advance_time(100)
+    admit_votes(simulation, set(range(voter)) - set(paused))
+    simulation.scheduler.advance_time(2)
+    urls = [phone.phone.state.server_list.find_server(server).url for server in paused]
+    select_url = phone.random.choice
+    monkeypatch.setattr(phone.random, "choice", lambda items: (urls or [select_url(items)]).pop())
+
+    def refuse_once(*_):
+        if len(urls) == paused_count:
+            raise RefusalError("unavailable", "a test")
+
+    if departure == "exit":
+        simulation.stop_peers([gateway])
+    else:
+        presence = simulation.nodes[gateway].process.peer.gateway._presence
+        monkeypatch.setattr(presence, "_check_isolation", refuse_once)
+    simulation.scheduler.advance_time(15 * paused_count - 0.5)
+    for server in paused * is_resumed:
+        simulation.nodes[server].process.resume()
+
+    assert_vote_counts(simulation, voter, 12)
+    assert not urls

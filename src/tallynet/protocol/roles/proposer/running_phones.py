@@ -32,6 +32,8 @@ class RunningPhoneReports:
         self._running: dict[int, tuple[PeerSet, float]] = {}  # by gateway, with its time
         self._uploading: dict[int, tuple[PeerSet, float]] = {}
         self._delayed_phones = NO_PEERS  # their gateway was silent at the straggler timeout
+        self._departed = (NO_PEERS, -math.inf)  # phones that reports have dropped, and when last
+        self._silence_times: dict[int, float] = {}  # by gateway: when it was last found silent
         self._request = PendingRequest(detector)
         self._start_time = self._check_time = -math.inf
         self._report_deadline = math.inf
@@ -41,6 +43,9 @@ class RunningPhoneReports:
 
     def handle_report(self, sender: int, report: RunningPhones | UploadingPhones) -> None:
         reports = self._running if isinstance(report, RunningPhones) else self._uploading
+        previous, _ = reports.get(sender, (NO_PEERS, 0))
+        if reports is self._running and (departed := previous - report.phones):
+            self._departed = (self._find_searching_phones() | departed, self._clock.now)
         reports[sender] = (report.phones, self._clock.now)
         self._clock.schedule_check(self._clock.now)
 
@@ -50,6 +55,8 @@ class RunningPhoneReports:
         if now > self._check_time + timing.ping_timeout_seconds:  # after a takeover or a pause
             self._start_time, self._report_deadline = now, now + timing.outage_timeout_seconds
         self._check_time = now
+        silent = (self._detector.suspected - self._detector.refusing) & self._gateways
+        self._silence_times |= dict.fromkeys(silent, now)
         for gateway in self._gateways:
             # After its first report, a gateway sends each change unasked while it has the request.
             wait_seconds = now - self._start_time if gateway in self._running else 0
@@ -63,7 +70,8 @@ class RunningPhoneReports:
         return NO_PEERS if not gateways or self._phones <= admitted else gateways
 
     def find_missing_phones(self, admitted: PeerSet) -> PeerSet:
-        return self._collect_phones(self._running, admitted)
+        searching = self._find_searching_phones()
+        return self._collect_phones(self._running, admitted) | (searching & self._phones) - admitted
 
     def find_uploading_phones(self, admitted: PeerSet, deadline: float) -> PeerSet:
         """Return those whose votes may have been in transit at `deadline`, which has passed.
@@ -80,8 +88,20 @@ class RunningPhoneReports:
                     detector.ping_peers([gateway])
         if now >= deadline + timing.ping_interval_seconds:  # its return does not admit their votes
             self._delayed_phones |= unconfirmed
-        delayed = (unconfirmed | self._delayed_phones) & missing
+        delayed = (unconfirmed | self._delayed_phones | self._find_searching_phones()) & missing
         return self._collect_phones(self._uploading, admitted) | delayed
+
+    def _find_searching_phones(self) -> PeerSet:
+        """Return those whose leases may have ended while they tried silent gateways."""
+        phones, time = self._departed
+        is_expired = not phones or self._clock.check_deadline(time + self._compute_search_seconds())
+        return NO_PEERS if is_expired else phones
+
+    def _compute_search_seconds(self) -> float:
+        """A handshake with a silent gateway delays a phone, also if that one has just returned."""
+        start_time = self._clock.now - self._timing.outage_timeout_seconds
+        silent_count = sum(time > start_time for time in self._silence_times.values())
+        return silent_count * self._timing.takeover_delay_seconds
 
     def _is_report_awaited(self, gateway: int) -> bool:
         detector, deadline = self._detector, self._report_deadline
@@ -105,7 +125,8 @@ class RunningPhoneReports:
         """
         timing = self._timing
         if gateway in self._detector.refusing:
-            return report_time + timing.ping_timeout_seconds + timing.outage_timeout_seconds
+            seconds = timing.ping_timeout_seconds + timing.outage_timeout_seconds
+            return report_time + seconds + self._compute_search_seconds()
         return report_time + self._silence_seconds
 
     def _collect_phones(
