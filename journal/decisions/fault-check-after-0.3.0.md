@@ -18,15 +18,16 @@ and any link fault exempted every voter from the rule of inclusion. A model that
 The histories of their eight missing votes were not kept, a seed does not replay the timing, and the journal does not say which fleet they ran. **Wrong guess:** by the default order it is `phones_full_size`.
 But that order gives seed 8204 no phones, which it had. Three runs of that fleet on 0.3.0 had no abort; two on `9959936f` had one between them, and omitted no vote.
 
-The seeds then ran on 0.3.0 with the fleets of several cells, with 420 s of faults. Two of the first four runs, which had 21 aborts together, omitted votes:
+The seeds then ran on 0.3.0 with the fleets of several cells, with 420 s of faults. Three of five runs, which had 26 aborts together, omitted votes:
 
 | run | votes | trace |
 | --- | --- | --- |
 | 8208, `phones_long_rounds` | 4 | The cell had the holders 0, 1 and 8, and 1 was wiped as the votes arrived. 0 and 8 stopped at second 115. The abort followed at 120, the `Final` at 127, and they returned at 130. |
+| 8208, `peers_long_rounds` | 6 | In each of three rounds, three or all four holders of a cell were down until 4 to 7 s after the `Final`, and a vote needed two. |
 | 8220, `peers_long_rounds` | 2 | All four holders of a cell were paused from second 447 to 467. The abort released it at 461, and the `Final` followed at 466. |
 
-**In both, the holders were absent from before the abort until after the `Final`.** That is the [first limit of a recovery](../../docs/guarantees.md#aborts): a round that has its quorum does not wait for a released cell
-of which no holder answers, since nobody then knows that it has votes. The original eight are probably of this kind, but that cannot be shown any more.
+**In each case, the needed holders were absent from before the abort until after the `Final`.** That is the [first limit of a recovery](../../docs/guarantees.md#aborts): a round that has its quorum does not wait for a released cell
+of which too few holders answer. The original eight are probably of this kind, but that cannot be shown any more.
 Today's code has the same limit: seeds 9010 and 9102 omitted 7 votes, whose holders returned 2 to 15 s after the `Final`. Each such round has its abort recorded.
 
 ## Runs
@@ -43,7 +44,8 @@ Three trials were stopped for mistakes of the new code, and `phones_overload` to
 | votes under the rule of inclusion | 499 |
 | votes that were acknowledged before an abort of their round; omitted | 286; 7 |
 
-`recoveries` passed once, with seed 9301. Seeds 8208 and 8220 are among the runs, each with the fleet in which it had omitted votes on 0.3.0, and omitted none.
+A last run of `phones_overload` (seed 9017) failed `overload_not_exercised`, and no other rule. It had only 40 s of faults, and shared four cores with its phones; it was not repeated, so whether that is the cause is open.
+`recoveries` passed once, with seed 9301. Seeds 8208 and 8220 are among the runs, each with a fleet in which it had omitted votes on 0.3.0, and omitted none.
 
 ## Mistakes of the check
 
