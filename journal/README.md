@@ -751,6 +751,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-241: discarded rounds return without their tallies](bugs/ret-241-discarded-rounds-return-without-tallies.md)
 - [ret-280: a readable tally was reported as lost](bugs/ret-280-replaced-sum-reported-as-lost.md)
 - [ret-420: a fold of the open round went on after the round's Final](bugs/ret-420-a-void-fold-goes-on.md)
+- [retest-2: a needless recovery still deleted an applied order from the ledger](bugs/retest-2-needless-recovery-changes-the-ledger.md)
+- [retest-21: a deferred order overrode a newer one](bugs/retest-21-deferred-order-overrides-a-newer-one.md)
 - [scale-1: a steady stream of phones kept a round with its quorum open](bugs/scale-1-stream-of-phones-keeps-a-cell-open.md)
 - [scale-20: returned servers stayed out of a long round](bugs/scale-20-returned-servers-stay-out.md)
 - [security-900: cached TLS 1.2 secrets outlived the erasure of votes](bugs/security-900-tls-sessions-outlive-votes.md)

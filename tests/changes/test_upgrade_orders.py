@@ -112,18 +112,22 @@ def test_order_waits_for_a_peer_that_was_stopped_for_its_rollback(simulation, st
 
 
 def test_signed_reads_wait_for_the_deferred_upgrade_that_they_need():
-    """admin-5."""
+    """admin-5, and retest-21 for the order of the two retentions."""
     members = [build_member(index, accepts_inbound=index < 20) for index in PEERS]
     simulation = start_network(members, PROMPT_CHANGES, cluster_version=VERSION_8 - 1)
     record_order(simulation, cluster_version=VERSION_8)
-    record_order(simulation, requires_signed_reads=True)
+    record_order(simulation, requires_signed_reads=True, retained_round_count=2)
+    record_order(simulation, retained_round_count=200)
+    record_order(simulation, straggler_timeout_seconds=7.0)
     stop_peer_before_round(simulation)
-    assert [order.state for order in simulation.chain.keyring.settings.orders] == ["pending"] * 2
+    states = [order.state for order in simulation.chain.keyring.settings.orders]
+    assert states == ["pending", "pending", "pending", "applied"]
 
     start_peers(simulation, [39])
     run_round(simulation, PEERS)
 
     assert simulation.chain.epoch.settings.requires_signed_reads
+    assert simulation.chain.epoch.settings.retained_round_count == 200
 
 
 def test_deferred_order_applies_once_the_peer_has_returned(simulation):

@@ -1,6 +1,7 @@
 """Key orders, joins and removals that only the chain that a recovery abandons has."""
 
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
@@ -127,8 +128,11 @@ def test_withdrawn_order_in_a_survivors_memory_never_applies(network, monkeypatc
     assert "withdrawal of settings orders" in list_key_orders(network)
 
 
-def test_recovery_names_an_order_that_it_could_not_withdraw(network, monkeypatch):
-    """admin-1. As with an adopted proposal, the height ends with the order."""
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_ledger_keeps_an_order_that_the_peers_record_during_a_recovery(
+    network, monkeypatch, is_adopted
+):
+    """admin-1 and retest-2. An adopted proposal or the returning servers end the height."""
     orders, client = sign_unsubmitted_settings(network, monkeypatch), network.clients[0]
     network.stop_peers([1, 2])
     wait_until(lambda: client.get_status().cause not in HEALTHY_CAUSES)
@@ -140,10 +144,15 @@ def test_recovery_names_an_order_that_it_could_not_withdraw(network, monkeypatch
         return range(height, client.get_status().undecided_height)
 
     monkeypatch.setattr("tallynet.cli.recover.recover_network", record_orders)
+    result = SimpleNamespace(ballot_heights=[client.get_status().undecided_height] * is_adopted)
+    monkeypatch.setattr(Client, "prepare_recovery", lambda *_: result)
 
     output = network.recover(0, "--after-round=1")
 
-    assert "they are not withdrawn: retained_round_count = 1." in output
+    assert ("they are not withdrawn: retained_round_count = 1." in output) == is_adopted
+    assert "withdraws" not in output
+    ledger = read_ledger(network.directory)
+    assert [*ledger.applied_orders, *ledger.pending_orders][:1] == orders
 
 
 def test_refused_recovery_leaves_the_ledger_unchanged(network, monkeypatch):

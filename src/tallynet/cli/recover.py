@@ -23,11 +23,10 @@ from tallynet.cluster.recovery import (
     repeat_reverted_removals,
     repeat_revocation,
     require_key_orders,
-    select_recorded_orders,
     select_unremoved_peers,
     withdraw_doubtful_orders,
 )
-from tallynet.cluster.server_lists import OptionalListError, publish_recovery
+from tallynet.cluster.server_lists import OptionalListError, publish_recovery, read_network_keyring
 from tallynet.cluster.settings_orders import format_changes
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
@@ -89,8 +88,6 @@ def recover_without_quorum(
             f"{_describe_doubtful_orders(doubtful)} To accept that, add --after-round {last_round}"
         )
     ended_heights = recover_network(directory, client, lost_peers, timeout)
-    if doubtful and ended_heights:
-        _withdraw_orders(directory, doubtful, first_status.key_sequence)
     # Even a proposal that the survivors have adopted can differ from one that lost peers chose.
     ballot_heights = client.prepare_recovery(timeout).ballot_heights
     unremoved = select_unremoved_peers(client, set(lost_peers)) if lost_peers else set()
@@ -100,13 +97,13 @@ def recover_without_quorum(
     if not unremoved:
         click.echo(_describe_outcome(client, status, ended_heights))
     heights = ended_heights if ballot_heights is None else ballot_heights
+    if doubtful and ended_heights and heights:
+        _withdraw_orders(directory, client, doubtful)
     errors: list[str] = []
     is_published = True
     with _collect_error(errors):
         is_published = _publish_list(directory, client, heights, timeout)
     with _collect_error(errors):
-        if ended_heights:
-            _report_recorded_orders(select_recorded_orders(directory, client, doubtful))
         require_key_orders(directory, client)
         _restore_overtaken_orders(directory, client, ledger, timeout)
     if unremoved and not (ended_heights or is_published or errors):
@@ -138,16 +135,6 @@ def _collect_error(errors: list[str]) -> Iterator[None]:
         yield
     except OperatorError as error:
         errors.append(str(error))
-
-
-def _report_recorded_orders(orders: list[KeyOrder]) -> None:
-    if orders:
-        click.echo(
-            "Warning: the peers had already accepted these settings, so they are not withdrawn: "
-            f"{'; '.join(map(_describe_order, orders))}. To undo them, run `tallynet settings set` "
-            "before the open round ends.",
-            err=True,
-        )
 
 
 def _restore_overtaken_orders(
@@ -187,12 +174,22 @@ def _describe_doubtful_orders(orders: list[KeyOrder]) -> str:
     ) * bool(orders)
 
 
-def _withdraw_orders(directory: Path, orders: list[KeyOrder], recorded_sequence: int) -> None:
-    click.echo(f"Warning:{_describe_doubtful_orders(orders)}", err=True)
+def _withdraw_orders(directory: Path, client: Client, orders: list[KeyOrder]) -> None:
+    """The peers may have fetched or adopted a decision with some of `orders` meanwhile."""
+    keyring = read_network_keyring(read_genesis(directory), client)
+    if recorded := [order for order in orders if order in keyring.orders]:
+        click.echo(
+            "Warning: the peers had already accepted these settings, so they are not withdrawn: "
+            f"{'; '.join(map(_describe_order, recorded))}. `tallynet settings set` undoes them.",
+            err=True,
+        )
+    if withdrawn := [order for order in orders if order not in recorded]:
+        click.echo(f"Warning:{_describe_doubtful_orders(withdrawn)}", err=True)
     try:
-        withdraw_doubtful_orders(directory, recorded_sequence)
+        withdraw_doubtful_orders(directory, keyring.sequence)
     except (OperatorError, OSError) as error:  # as in `_record_lost_peers`
-        click.echo(f"Warning: the ledger keeps them: {error}", err=True)
+        if keyring.sequence < orders[-1].sequence:
+            click.echo(f"Warning: the ledger keeps them for its next order: {error}", err=True)
 
 
 def _describe_outcome(client: Client, status: Status, ended_heights: range) -> str:

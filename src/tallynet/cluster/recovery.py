@@ -77,13 +77,6 @@ def _build_recovery_ledger(directory: Path, recorded_sequence: int) -> Ledger:
     return ledger
 
 
-def select_recorded_orders(
-    directory: Path, client: Client, orders: list[KeyOrder]
-) -> list[KeyOrder]:
-    recorded = read_network_keyring(read_genesis(directory), client).orders if orders else ()
-    return [order for order in orders if order in recorded]
-
-
 def has_recovery_decision(client: Client, first_height: int) -> bool:
     return any(decision.is_recovery for decision in iterate_decisions(client, first_height - 1))
 

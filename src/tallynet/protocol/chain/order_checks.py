@@ -60,10 +60,11 @@ def judge_orders(
     """
     settings, applied, refused = keyring.settings.newest_settings, [], {}
     task_sequences, deferred = [order.sequence for order, _ in keyring.settings.task_orders], {}
-    upgrade_delay = ""
+    upgrade_delay, delayed_names = "", set[str]()
     for order in keyring.settings.pending_orders:
-        if upgrade_delay and "requires_signed_reads" in order.changes:
-            deferred[order.sequence] = f"it needs the pending upgrade, and {upgrade_delay}"
+        if delayed_names & order.changes.keys():  # an older order must not override this one
+            deferred[order.sequence] = f"it follows the pending upgrade, and {upgrade_delay}"
+            delayed_names |= order.changes.keys()
             continue
         if task_delay and order.sequence in task_sequences[-1:]:
             deferred[order.sequence] = task_delay
@@ -80,6 +81,7 @@ def judge_orders(
                 deferred[order.sequence] = describe_unpolled_peers(unpolled_peers)
                 if settings.cluster_version < VERSION_8:
                     upgrade_delay = deferred[order.sequence]
+                    delayed_names.add("requires_signed_reads")
                 continue
             settings = changed
             applied.append(order.sequence)
