@@ -682,7 +682,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [pilot-2: a visit votes text that its user has deleted](bugs/pilot-2-visit-votes-deleted-text.md)
 - [pilot-3: a mistyped removal locked out a future phone](bugs/pilot-3-removal-of-an-unissued-index.md)
 - [pilot-4: a cohort minimum waits for servers that never vote](bugs/pilot-4-cohort-minimum-waits-for-servers.md)
-- [record-1: a `Final` voided the confirmed loss of a server that had voted](bugs/record-1-final-voids-a-confirmed-loss.md)
+- [record-1: a `Final` voids the confirmed loss of a server that has voted (open)](bugs/record-1-final-voids-a-confirmed-loss.md)
 - [record-2: a running phone answered 202 for a vector that it had refused](bugs/record-2-refused-vector-became-pending.md)
 - [record-3: a running phone lost its vote while it tried a paused gateway](bugs/record-3-phone-fails-over-to-a-paused-gateway.md)
 - [recovery-31: signed reads hid a duplicate index, so its revocation removed the registered phone](bugs/recovery-31-signed-read-hides-a-duplicate-index.md)
@@ -753,6 +753,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-420: a fold of the open round went on after the round's Final](bugs/ret-420-a-void-fold-goes-on.md)
 - [retest-2: a needless recovery still deleted an applied order from the ledger](bugs/retest-2-needless-recovery-changes-the-ledger.md)
 - [retest-21: a deferred order overrode a newer one](bugs/retest-21-deferred-order-overrides-a-newer-one.md)
+- [retest-22: a repeated confirmation removed running servers without a handover](bugs/retest-22-repeated-confirmation-skips-the-handover.md)
+- [retest-23: a deferred upgrade refused its own remedy](bugs/retest-23-deferred-upgrade-refuses-its-remedy.md)
 - [scale-1: a steady stream of phones kept a round with its quorum open](bugs/scale-1-stream-of-phones-keeps-a-cell-open.md)
 - [scale-20: returned servers stayed out of a long round](bugs/scale-20-returned-servers-stay-out.md)
 - [security-900: cached TLS 1.2 secrets outlived the erasure of votes](bugs/security-900-tls-sessions-outlive-votes.md)

@@ -2,6 +2,8 @@
 
 import pytest
 
+from tallynet.protocol.chain.order_checks import check_submitted_orders
+from tallynet.protocol.records.settings_history import build_settings_order
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.versions import NEWEST_VERSION, VERSION_8
 from tallynet.simulation.scenario import build_member
@@ -128,6 +130,24 @@ def test_signed_reads_wait_for_the_deferred_upgrade_that_they_need():
 
     assert simulation.chain.epoch.settings.requires_signed_reads
     assert simulation.chain.epoch.settings.retained_round_count == 200
+
+
+def test_upgrade_that_allows_unreachable_peers_overtakes_a_deferred_one():
+    """retest-23."""
+    members = [build_member(index, accepts_inbound=index < 20) for index in PEERS]
+    simulation = start_network(members, PROMPT_CHANGES, cluster_version=VERSION_8 - 1)
+    record_order(simulation, cluster_version=VERSION_8)
+    sequence = record_order(simulation, requires_signed_reads=True)
+    stop_peer_before_round(simulation)
+    changes = {"cluster_version": VERSION_8, "allows_unreachable": True}
+
+    history = simulation.nodes[0].process.peer._history
+    check_submitted_orders(history, [build_settings_order(changes, sequence + 1)])
+
+    record_order(simulation, **changes)
+    for _ in range(2):
+        run_round(simulation, PEERS[:39])
+    assert simulation.chain.epoch.settings.requires_signed_reads
 
 
 def test_deferred_order_applies_once_the_peer_has_returned(simulation):

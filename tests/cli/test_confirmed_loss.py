@@ -1,35 +1,31 @@
-"""`membership submit` with a confirmed loss that a `Final` records (record-1)."""
+"""`membership submit` with a confirmed loss that a `Final` voids."""
 
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-import pytest
-
 from tallynet.cluster.removals import submit_batch
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Removal
-from tallynet.protocol.records.decision import Checkpoint, Decision, Final
+from tallynet.protocol.records.decision import Decision, Final
 
 REMOVAL = Removal(2, is_loss_confirmed=True)
 
 
-def build_decision(outcome_type, reachable, accepted=(), removals=()):
+def build_final(accepted_removals):
+    reachable, outcome = PeerSet.from_range(0, 3), Mock(spec=Final)
     return SimpleNamespace(
-        outcome=Mock(spec=outcome_type),
-        reachable=PeerSet.from_indices(reachable),
-        accepted_removals=accepted,
-        removals=removals,
+        outcome=outcome, reachable=reachable, accepted_removals=accepted_removals, removals=()
     )
 
 
-class ScriptedClient:
-    """Each submission appends the next of `decisions` to the chain."""
+class RecordingClient:
+    """A `Final` that lists every peer as reachable records each submission."""
 
-    def __init__(self, decisions):
-        self.pending_decisions, self.chain = decisions, [build_decision(Final, range(3))]
+    def __init__(self):
+        self.chain = [build_final([])]
 
-    def submit_removals(self, _):
-        self.chain.append(self.pending_decisions.pop(0))
+    def submit_removals(self, removals):
+        self.chain.append(build_final(removals))
 
     def get_decision(self, height, include_unconfirmed):
         return self.chain[height]
@@ -39,20 +35,10 @@ class ScriptedClient:
         return SimpleNamespace(undecided_height=len(self.chain), cause="", pending_removals=pending)
 
 
-RECORDING_FINAL = build_decision(Final, range(3), [REMOVAL])
-
-
-@pytest.mark.parametrize(
-    ("decisions", "expected_leaving"),
-    [
-        ([RECORDING_FINAL, build_decision(Checkpoint, range(2), removals=[REMOVAL])], set()),
-        ([RECORDING_FINAL, RECORDING_FINAL], {2}),
-        ([build_decision(Checkpoint, range(3), [REMOVAL])], {2}),
-    ],
-)
-def test_confirmation_is_repeated_once_after_a_final(decisions, expected_leaving, monkeypatch):
+def test_confirmation_for_a_reachable_server_is_submitted_once(monkeypatch):
+    """retest-22: a second one would remove the server in its next outage, without a handover."""
     monkeypatch.setattr(Decision, "decode_record", lambda decision: decision)
-    client, listing = ScriptedClient(decisions), SimpleNamespace(removed=[], leaving=[], height=1)
+    client, listing = RecordingClient(), SimpleNamespace(removed=[], leaving=[], height=1)
 
-    assert submit_batch(client, [REMOVAL], listing, 60) == expected_leaving
-    assert client.pending_decisions == []
+    assert submit_batch(client, [REMOVAL], listing, 60) == {2}
+    assert len(client.chain) == 2

@@ -385,6 +385,23 @@ def test_phones_that_are_gone_are_removed_with_a_confirmation():
     assert len(run_round(simulation, list_running_peers(simulation)).counted) == 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="record-1: a `Final` polls nobody")
+def test_final_keeps_the_confirmed_loss_of_a_server_that_has_voted():
+    simulation = start_network(19, FIXED_RATES, holders_per_cell=8)
+    run_round(simulation, range(19))
+    lost = max(peer for peer in range(19) if not simulation.chain.epoch.layout.is_holder(peer))
+    others = [peer for peer in range(19) if peer != lost]
+    admit_votes(simulation, [lost])
+    simulation.cut_off_peers([lost])
+    submit_removals(simulation, others[0], [lost], is_loss_confirmed=True)
+    simulation.scheduler.advance_time(6)
+
+    run_round(simulation, others)
+
+    keyring = simulation.chain.keyring
+    assert lost not in keyring.accepted_removals or lost in keyring.unreachable_since_acceptance
+
+
 @pytest.mark.xfail(strict=True, reason="min-51: no poll shows that an intermittent peer runs")
 def test_running_phone_is_removed_without_a_confirmation():
     members = [build_member(index, is_intermittent=index > 0) for index in range(4)]

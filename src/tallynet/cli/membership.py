@@ -192,6 +192,12 @@ def submit_removals(
             f"the other peers first copy labels and fragments. Keep {format_peers(leaving)} "
             "running until removed."
         )
+    if voided := leaving.intersection(item.index for item in removals if item.is_loss_confirmed):
+        click.echo(
+            f"Warning: that decision lists {format_peers(voided)} as reachable, so --confirm-loss "
+            "has no effect. If such a peer is gone, submit the file again.",
+            err=True,
+        )
 
 
 @membership.command("cancel")

@@ -11,7 +11,7 @@ from tallynet.consensus.peer_set import MAX_PEER_INDEX, NO_PEERS, PeerSet
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.protocol.genesis import Removal
-from tallynet.protocol.records.decision import Decision, Final
+from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.services.membership.removal_policy import collect_confirmed_indices
 from tallynet.runtime.api.bodies import EnrollmentKeyEntry, MemberEntry, MemberList, PeerStatus
 from tallynet.runtime.api.diagnosis import append_fault
@@ -58,22 +58,14 @@ def submit_batch(
     height = listing.height
     last_decision = client.get_decision(height - 1, include_unconfirmed=True)
     progress = progress.apply_decision(Decision.decode_record(last_decision))  # for `is_reachable`
-    progress.unconfirmed.update(confirmed := registered & set(collect_confirmed_indices(removals)))
+    progress.unconfirmed.update(registered.intersection(collect_confirmed_indices(removals)))
     client.submit_removals(removals)
     while True:
         status = client.get_status()
         while height < status.undecided_height:
             encoded = client.get_decision(height, include_unconfirmed=True)
-            progress = progress.apply_decision(decision := Decision.decode_record(encoded))
+            progress = progress.apply_decision(Decision.decode_record(encoded))
             height += 1
-            if confirmed and not progress.unconfirmed:
-                # A `Final` lists a voter as reachable without a poll, which voids the confirmation.
-                voided = confirmed & progress.registered & set(decision.reachable)
-                if voided and isinstance(decision.outcome, Final):
-                    progress.unconfirmed.update(voided)
-                    client.submit_removals(removals)
-                    status = client.get_status()
-                confirmed = set()
         if status.cause == "removed":
             progress.registered.discard(status.peer)
         pending, is_expired = status.pending_removals, time.monotonic() >= deadline

@@ -6,6 +6,8 @@ A peer checks an order against the last `Final` when it is submitted, the propos
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.formatting import format_peers
@@ -32,7 +34,10 @@ def check_submitted_orders(history: History, orders: Iterable[KeyOrder]) -> None
     *earlier, order = orders
     keyring = history.keyring.apply_orders(earlier)
     planned = list(keyring.settings.iterate_planned_settings(earlier))
-    changed = _apply_to_phones(settings := planned[-1], decode_changes(order), keyring)
+    settings, changes = planned[-1], decode_changes(order)
+    if changes.get(ALLOWS_UNREACHABLE_OPTION):  # it overtakes an upgrade that waits for a peer
+        settings = replace(settings, cluster_version=planned[0].cluster_version)
+    changed = _apply_to_phones(settings, changes, keyring)
     # Phones obey a lower minimum once their list has it, and so before any pending task applies.
     _check_task_minimum(keyring, settings, changed, planned)
     if changed.cluster_version > NEWEST_VERSION:
