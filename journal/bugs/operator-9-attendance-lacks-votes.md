@@ -23,6 +23,7 @@ None is needed: the reply names the unreachable peers, so the requester sees tha
 
 One case remains, for as long as the heartbeats lag, up to a minute (simulated). The round's first vote is admitted, and its voter, all its holders and the proposer fail before any other peer has heard of it.
 The successor lists that voter, as it would with a quorum after the abort, since no running peer can recover the vote. Making it wait for heartbeats of a quorum failed: inner nodes repeat their children's reports for 30 s.
+One case of `test_attendance_is_unknown_if_the_proposer_is_lost_with_the_only_vote` shows it, and is expected to fail.
 
 ## Test
 

@@ -17,7 +17,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | lead | what is known |
 | --- | --- |
 | Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
-| A paused or cut-off server outlives the restore of the others. | It erases its votes when it fetches the decision; see the [open problems](sums-after-restores.md#open-problems). |
 | `learn visit` takes one server's `labels_lost` as final. | That answer needs the reply of every server, but an outbound-only peer can bring the labels back later. The learner never reads that round again. |
 
 ## Possible wrong answers and leaks
@@ -25,6 +24,7 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | lead | what is known |
 | --- | --- |
 | After a recovery, the first round runs under the backup's settings. | A raised `--minimum-label-votes` is pending again, so that round can publish a label of one vote. The manual says so, but the dry run does not. |
+| A running phone fails over to a cut-off gateway whose last report was empty. | That gateway grants leases for up to a minute, and the proposer awaits the phone for only 15 s for each silent one. |
 | A recovery adopts a proposal, its command is killed, and that server restarts. | Only `ballot_heights`, in memory, shows the recovery, so no server list may follow. Phones that differ then stop with an error. |
 | A Java state of 0.3.0 has no label archive, and a restore has lost a recovery's list that precedes its own. | The phone has no hash to compare. |
 | A Java state of 0.3.0 was last written by `skipRound`. | It keeps the root trie, and may spell with it once. |
@@ -42,7 +42,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | A Python checkpoint's task file is deleted, or a checkpoint, a phone's state or a Java keyboard's file is damaged. | Each visit fails until somebody restores or deletes the file. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
-| The proposer changes while a gateway is paused. | The new one does not await that gateway's phones unless it has heard it lately. Four simulated cases did not show it. |
 | After `--target-timeout`, a new proposer begins the straggler wait anew. | `handle_progress` records no announcement below the target. |
 | Under partial links, a rival proposer finishes checkpoints without the sums that the first has stored. | From the third on, each waits the whole checkpoint delay again ([folds](folds.md)). |
 | `learn visit` fetches old labels and tasks before it confirms. | A lost task file or a long backlog delays its confirmation. |

@@ -274,18 +274,28 @@ def test_attendance_without_a_quorum_lacks_no_acknowledged_vote(
     assert answers - {tuple(sorted(voters))} == {None}
 
 
-@pytest.mark.parametrize("is_silent", [False, True])
-@pytest.mark.parametrize("cell_index", range(3))
-def test_attendance_is_unknown_if_the_proposer_is_lost_with_the_only_vote(cell_index, is_silent):
+OLD_HEARTBEATS = pytest.mark.xfail(strict=True, reason="operator-9: heartbeats lag by a minute")
+
+
+@pytest.mark.parametrize(
+    ("cell_index", "is_silent", "wait_seconds"),
+    [
+        *((index, is_silent, 60) for index in range(3) for is_silent in (False, True)),
+        pytest.param(2, True, 0, marks=OLD_HEARTBEATS),
+    ],
+)
+def test_attendance_is_unknown_if_the_proposer_is_lost_with_the_only_vote(
+    cell_index, is_silent, wait_seconds
+):
     simulation = start_network(9, FIXED_RATES, holders_per_cell=3)
     holders = simulation.chain.epoch.layout.cells[cell_index].holders
     admit_votes(simulation, holders[:1])
     lost = {list_proposers(simulation)[0], *holders}
     lost.add(min(set(range(9)) - lost))
     cut_power(simulation, lost) if is_silent else simulation.stop_peers(lost)
-    simulation.scheduler.advance_time(60)  # the heartbeats expire
+    simulation.scheduler.advance_time(wait_seconds)
 
-    assert collect_attendances(simulation) == {None}
+    assert collect_attendances(simulation) | collect_attendances(simulation) == {None}
 
 
 @pytest.mark.parametrize("change", ["removal", "join"])

@@ -9,6 +9,8 @@ from tests.simulation.repeated_votes import FIRST, SECOND
 from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
+    abort_attempt,
+    admit_votes,
     join_peers,
     list_running_peers,
     poll_vote,
@@ -97,3 +99,18 @@ def test_peer_that_has_joined_after_an_aborted_round_answers_round_closed():
     simulation.wait_for_catch_up([voter + 1], TIMEOUT_SECONDS)
 
     assert wait_for_answer(simulation, voter + 1, FIRST) is VoteState.ROUND_CLOSED
+
+
+def test_acknowledgement_of_an_aborted_attempt_never_becomes_already_voted():
+    """retest-1."""
+    simulation, voter = start_with_acknowledged_vote()
+    simulation.stop_peers(simulation.chain.epoch.layout.get_cell(voter).holders)
+    simulation.wipe_peer(voter)
+    abort_attempt(simulation, list_running_peers(simulation)[0])
+    start_peers(simulation, [voter])
+    simulation.clients[voter].set_vector(1, SECOND)
+    admit_votes(simulation, [voter])
+    assert voter in run_round(simulation, list_running_peers(simulation)).counted
+
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ACKNOWLEDGED
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.UNKNOWN

@@ -4,7 +4,13 @@ import pytest
 
 from tallynet.protocol.roles.gateway.answers import RefusalError
 from tests.simulation.late_voters import assert_vote_counts, start_with_late_voter
-from tests.simulation.support import TIMEOUT_SECONDS, admit_votes, cut_links, get_status
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    admit_votes,
+    cut_links,
+    get_status,
+    start_peers,
+)
 
 
 def cut_off_gateway(simulation, voter, companion_offset):
@@ -78,3 +84,27 @@ def test_round_waits_for_a_phone_that_turns_to_gateways_which_have_long_been_pau
 
     assert_vote_counts(simulation, voter, 12)
     assert not urls
+
+
+@pytest.mark.parametrize("companion_offset", [2, 4, 6])
+@pytest.mark.parametrize("timeout_seconds", [5, 30])
+@pytest.mark.parametrize("proposer_fault", ["restart", "cut"])
+def test_proposer_without_a_report_waits_for_the_phone_of_a_silent_gateway(
+    proposer_fault, timeout_seconds, companion_offset
+):
+    """retest-4."""
+    simulation, voter = start_with_late_voter("phone", straggler_timeout_seconds=timeout_seconds)
+    phone, proposer = simulation.nodes[voter].process.phone, get_status(simulation, 0).proposer
+    if proposer_fault == "cut":
+        phone.phone.hints.last_url = phone.phone.state.server_list.find_server(proposer).url
+        simulation.scheduler.advance_time(20)
+        assert phone.list_gateways()[0] == proposer
+    servers = cut_off_gateway(simulation, voter, companion_offset)
+    simulation.scheduler.advance_time(2)
+    if proposer_fault == "restart":
+        assert proposer in servers
+        simulation.stop_peers([proposer])
+        start_peers(simulation, [proposer])
+    admit_votes(simulation, servers)
+
+    assert_vote_counts(simulation, voter, timeout_seconds - 2)

@@ -55,8 +55,7 @@ class RunningPhoneReports:
         if now > self._check_time + timing.ping_timeout_seconds:  # after a takeover or a pause
             self._start_time, self._report_deadline = now, now + timing.outage_timeout_seconds
         self._check_time = now
-        silent = (self._detector.suspected - self._detector.refusing) & self._gateways
-        self._silence_times |= dict.fromkeys(silent, now)
+        self._silence_times |= dict.fromkeys(self._find_silent_gateways(), now)
         for gateway in self._gateways:
             # After its first report, a gateway sends each change unasked while it has the request.
             wait_seconds = now - self._start_time if gateway in self._running else 0
@@ -79,6 +78,8 @@ class RunningPhoneReports:
         A phone notices only after its request's timeout that its gateway has failed.
         """
         now, timing, detector = self._clock.now, self._timing, self._detector
+        if self.find_unreported_gateways(admitted) & self._find_silent_gateways():
+            return self._phones - admitted
         missing, unconfirmed = self.find_missing_phones(admitted), NO_PEERS
         for gateway, (phones, time) in self._running.items():
             is_silent = gateway != self._index and not detector.was_heard_since(gateway, deadline)
@@ -90,6 +91,9 @@ class RunningPhoneReports:
             self._delayed_phones |= unconfirmed
         delayed = (unconfirmed | self._delayed_phones | self._find_searching_phones()) & missing
         return self._collect_phones(self._uploading, admitted) | delayed
+
+    def _find_silent_gateways(self) -> PeerSet:
+        return (self._detector.suspected & self._gateways) - self._detector.refusing
 
     def _find_searching_phones(self) -> PeerSet:
         """Return those whose leases may have ended while they tried silent gateways."""
@@ -109,14 +113,19 @@ class RunningPhoneReports:
             if gateway in self._absent:
                 deadline = -math.inf
             if gateway in detector.suspected - detector.refusing:  # it may hold phones' requests
-                heard_time = detector.get_heard_time(gateway)
-                deadline = max(deadline, heard_time + self._silence_seconds)
+                deadline = max(deadline, self._find_silence_start(gateway) + self._silence_seconds)
         else:
             phones, time = report  # an empty report is not repeated
             is_expired = phones and self._clock.now >= self._compute_expiry(gateway, time)
             if not is_expired or gateway in detector.suspected:
                 return False
         return not self._clock.check_deadline(deadline)
+
+    def _find_silence_start(self, gateway: int) -> float:
+        """A new proposer may not have tried to reach `gateway` since it last heard it, if ever."""
+        if (loss := self._detector.get_disconnection(gateway)) is not None:
+            return loss.time
+        return -math.inf if gateway in self._absent else self._start_time
 
     def _compute_expiry(self, gateway: int, report_time: float) -> float:
         """A gateway can grant a lease, and exit just before it would repeat its report.

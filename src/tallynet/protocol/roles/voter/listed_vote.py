@@ -47,6 +47,10 @@ class ListedVote:
         state = VoteState.ROUND_CLOSED
         if self._index in final.participants:
             state = self.compare_vote(round_number, digest)
+            has_refused = self._disk.read_row(Key(Table.REFUSAL, round_number)) is not None
+            is_new_refusal = state is VoteState.ALREADY_VOTED and not has_refused
+            if is_new_refusal and self._may_have_lost_admission(heights):
+                state = VoteState.UNKNOWN
         elif self.record_refusal(round_number) not in (None, digest):
             state = VoteState.ALREADY_VOTED  # as it was while the round was open
         elif any(self._disk.read_row(Key(Table.ADMISSION, height)) for height in heights):
