@@ -82,6 +82,31 @@ def test_learner_downloads_the_damaged_task_of_its_checkpoint_again(
     device.check_model()
 
 
+@pytest.mark.parametrize("device_name", ["visitor", "trainer"])
+def test_learner_downloads_the_deleted_task_of_its_checkpoint_again(keyboard_fleet, device_name):
+    fleet, device = keyboard_fleet, getattr(keyboard_fleet, device_name)
+    fleet.switch_task("B")
+    fleet.run_round(device)
+    locate_task_file(device.directory / "model.npz", fleet.tasks["B"].compute_digest()).unlink()
+
+    fleet.run_round(device)
+
+    device.check_model()
+
+
+def test_java_keyboard_begins_again_after_damage_to_its_state(keyboard_fleet, java_command):
+    fleet = keyboard_fleet
+    (phone := fleet.create_java_device(java_command)).enroll()
+    fleet.switch_task("B")
+    fleet.run_round(phone)
+    flip_bit(phone.directory / "keyboard")
+
+    output = phone.run_visit()
+
+    assert "VOTED" in output.split()
+    assert "is damaged" in output
+
+
 def test_java_keyboard_begins_again_without_the_task_of_its_state(keyboard_fleet, java_command):
     fleet = keyboard_fleet
     (phone := fleet.create_java_device(java_command)).enroll()

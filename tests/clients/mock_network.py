@@ -22,7 +22,14 @@ from tallynet.tally.labels import Labels
 from tallynet.tally.vector import compute_vector_digest
 from tallynet.voter_protocol import statements as s
 from tallynet.voter_protocol.access import Access, decode_authorization
-from tallynet.voter_protocol.bodies import Body, Status, Transfer, decode_body, encode_body
+from tallynet.voter_protocol.bodies import (
+    Admission,
+    Body,
+    Status,
+    Transfer,
+    decode_body,
+    encode_body,
+)
 from tallynet.voter_protocol.certificates import Signature, Signed
 from tallynet.voter_protocol.codec import PayloadCodec
 from tallynet.voter_protocol.keys import derive_signing_key
@@ -200,6 +207,11 @@ class MockNetwork:
         vote_id = self.vote_ids.get(round_number)
         fields = round_number, VOTER, digest, vote_id is not None, vote_id or s.NO_VOTE_ID
         return Body(signed=sign_certificate(s.Participation(NETWORK_ID, len(self.lists), *fields)))
+
+    def _answer_presence(self, request):
+        assert s.Presence.decode_record(request.body.signed.statement).voter == VOTER
+        number = len(self.results) + 1
+        return Body(admission=Admission(number, self.attempt) if number in self.votes else None)
 
     def _answer_vote(self, request):
         vote, transfer = s.Vote.decode_record(request.body.signed.statement), request.body.transfer

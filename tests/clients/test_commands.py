@@ -61,6 +61,31 @@ def test_phones_learn_from_each_other_in_visits(text_network):
     assert "has another decision on this phone" in output
 
 
+@pytest.mark.parametrize("name", ["ticket.bin", "state/phone.bin", "3.npz"])
+def test_learning_visit_continues_after_a_flipped_bit(text_network, tmp_path, name):
+    """devices-5. The ticket is damaged before a state has a copy of it."""
+    text_network.start_servers(text_network.servers)
+    if name != "ticket.bin":
+        assert "acknowledged" in run_learning_visit(text_network, 3)
+    path = tmp_path / name if name == "3.npz" else text_network.get_path(3) / name
+    content = bytearray(path.read_bytes())
+    content[43 if name == "ticket.bin" else len(content) // 4] ^= 1  # 43: in its `voter`
+    path.write_bytes(content)
+
+    output = run_learning_visit(text_network, 3)
+
+    assert ("acknowledged" in output) == (name != "state/phone.bin")
+    assert path.read_bytes() != content
+
+
+def test_learning_visit_keeps_a_file_that_is_no_checkpoint(text_network, tmp_path):
+    np.savez(path := tmp_path / "3.npz", values=np.arange(3))
+    content = path.read_bytes()
+
+    assert "not a readable checkpoint" in run_learning_visit(text_network, 3, exit_code=1)
+    assert path.read_bytes() == content
+
+
 def test_visit_names_the_labels_that_it_stores_once(tmp_path):
     with create_network(tmp_path / "network", 3, 1, straggler_timeout_seconds=0.1) as network:
         network.start_servers(network.servers)

@@ -10,7 +10,7 @@ import pytest
 from tallynet.phone import Application, Phone
 from tallynet.voter_protocol.statements import Ticket
 from tests.clients.java import require_programs, run_program
-from tests.clients.mock_network import TASK, build_error, generate_vector
+from tests.clients.mock_network import NETWORK_ID, TASK, VOTER, build_error, generate_vector
 from tests.clients.phones import JavaPhone, PythonPhone
 
 
@@ -45,6 +45,56 @@ def test_io_error_does_not_reset_the_state(network, tmp_path, monkeypatch):
         patch.setattr(os, "stat", fail_stat)
         phone.run_visit()
     assert phone.state_path.read_bytes() == content
+
+
+def flip_bit(path, offset):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+    return content
+
+
+def test_phone_replaces_a_damaged_state_and_sends_no_second_vector(network, phone):
+    """devices-5."""
+    phone.set_vote(1, generate_vector(50))
+    assert phone.run_visit() == ["VOTED"]
+    damaged = flip_bit(phone.state_path, 72)
+    if isinstance(phone, JavaPhone):
+        (phone.directory / "ticket.bin").unlink()  # it stands for the application's backend
+    phone.set_vote(1, generate_vector(51))
+    network.requests.clear()
+
+    assert [phone.run_visit(), phone.run_visit()] == [["NOT_VOTED"]] * 2
+    assert not network.list_requests("vote")
+    assert phone.state_path.with_suffix(".damaged").read_bytes() == damaged
+
+    network.decide_round(1, is_final=True)
+    phone.set_vote(2, generate_vector(52))
+    assert phone.run_visit() == ["labels 1 7", "VOTED"]
+    assert phone.run_visit() == ["VOTED"]
+    assert len(network.list_requests("presence")) == 3
+
+
+def test_each_flipped_bit_of_a_ticket_is_repaired_or_harmless(network, tmp_path):
+    """devices-5. The servers do not check the `authorization` of a registered phone."""
+    network.enroll_phone(phone := PythonPhone(tmp_path / "phone", TASK))
+    ticket, path = reissue_ticket(phone.directory), phone.directory / "ticket.bin"
+    phone.run_visit()
+
+    for offset in range(len(ticket) - len(b"new")):
+        flip_bit(path, offset)
+        assert phone.run_visit() == ["NOT_VOTED"]
+        assert path.read_bytes() == ticket
+
+
+def test_ticket_of_another_voter_is_not_replaced(network, tmp_path):
+    network.enroll_phone(phone := PythonPhone(tmp_path / "phone", TASK))
+    phone.run_visit()
+    other = Ticket(NETWORK_ID, VOTER + 1, phone.public_key, b"other").encode_record()
+    (path := phone.directory / "ticket.bin").write_bytes(other)
+
+    assert "belongs to another network or phone" in phone.run_visit()[0]
+    assert path.read_bytes() == other
 
 
 def reissue_ticket(directory):

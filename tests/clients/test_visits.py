@@ -390,15 +390,6 @@ def test_second_visit_of_one_directory_is_refused(network, phone):
     assert len(outputs) == 1 and "in use" in outputs[0]
 
 
-def test_damaged_state_is_an_error_and_is_kept(network, phone):
-    phone.run_visit()
-    content = bytearray(phone.state_path.read_bytes())
-    content[len(content) // 2] ^= 1
-    phone.state_path.write_bytes(content)
-    (line,) = phone.run_visit()
-    assert "is damaged" in line and phone.state_path.read_bytes() == content
-
-
 @pytest.mark.parametrize("fault", ["other_host", "other_authority"])
 def test_phone_sends_nothing_to_a_server_with_another_tls_certificate(
     tmp_path, network, phone, fault

@@ -7,7 +7,7 @@ import click
 from tallynet.cli import learn_models
 from tallynet.cli.options import EXISTING_DIRECTORY, vote_on_every_probe_option
 from tallynet.cli.visit import backlog_option, deadline_option, print_report
-from tallynet.learning.checkpoint import lock_checkpoint
+from tallynet.learning.checkpoint import lock_checkpoint, move_damaged_checkpoint
 from tallynet.learning.visiting_learner import VisitingLearner
 from tallynet.phone import Outcome, Phone
 from tallynet.runtime.files import is_existing_path
@@ -36,6 +36,7 @@ def visit_and_learn(
     learn_models.check_training_text(text_path, checkpoint_path)
     phone = Phone(peer_directory)
     with lock_checkpoint(target_path := checkpoint_path.resolve()):
+        move_damaged_checkpoint(target_path)
         task = learn_models.read_training_task(task_path, target_path)
         model, prepare_vote = learn_models.create_learner(
             model_name, task, text_path, is_existing_path(target_path), votes_on_every_probe

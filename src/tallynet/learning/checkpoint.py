@@ -2,22 +2,24 @@
 
 import contextlib
 import io
+import logging
 import threading
 import zipfile
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Final
+from typing import BinaryIO, Final
 
 import msgspec
 import numpy as np
 
 from tallynet.errors import OperatorError
 from tallynet.learning.learner import State, Stateful
-from tallynet.runtime.files import lock_exclusively, replace_file
+from tallynet.runtime.files import is_existing_path, lock_exclusively, replace_file
 
 _HEADER_NAME = "header"
 _STATE_PREFIX = "state."
 _FORMAT_VERSION: Final = 4
+_logger = logging.getLogger(__name__)
 _held_locks: set[tuple[int, Path]] = set()  # thread identifier and lock file
 
 
@@ -112,13 +114,33 @@ def apply_state(path: Path, learner: Stateful, state: State) -> None:
         ) from error
 
 
+def move_damaged_checkpoint(path: Path) -> None:
+    """Rename a ZIP archive that fails its checksums. The caller holds the lock."""
+    if not is_existing_path(path):
+        return
+    content = path.read_bytes()
+    try:
+        _verify_archive(io.BytesIO(content))
+    except MemoryError:
+        raise
+    except Exception as error:  # see `_read_checkpoint`
+        if content.startswith(b"PK") or zipfile.is_zipfile(io.BytesIO(content)):
+            path.replace(new_path := path.with_name(f"{path.name}.damaged"))
+            message = "%s is damaged (%s), so it is moved to %s, and training restarts from round 1"
+            _logger.warning(message, path, error, new_path)
+
+
+def _verify_archive(file: BinaryIO) -> None:
+    """NumPy stops at the size that an array's header states, before any CRC is checked."""
+    with zipfile.ZipFile(file) as archive:
+        if damaged_name := archive.testzip():
+            raise ValueError(f"{damaged_name} does not match its checksum")
+
+
 def _read_checkpoint(path: Path) -> tuple[CheckpointHeader, State]:
     with path.open("rb") as file:
         try:
-            with zipfile.ZipFile(file) as archive:
-                # NumPy stops at the size that an array's header states, before any CRC is checked.
-                if damaged_name := archive.testzip():
-                    raise ValueError(f"{damaged_name} does not match its checksum")
+            _verify_archive(file)
             with np.lib.npyio.NpzFile(file) as npz_file:
                 arrays = dict(npz_file)
             header = msgspec.json.decode(arrays.pop(_HEADER_NAME).item(), type=CheckpointHeader)

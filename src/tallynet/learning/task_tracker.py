@@ -77,9 +77,6 @@ class TaskTracker:
                 _logger.warning("%s", error)
         return self._is_file_valid[task_digest]
 
-    def has_damaged_file(self, task_digest: str) -> bool:
-        return self._has_file(task_digest) and not self.has_task(task_digest)
-
     def add_file(self, task_digest: str, content: bytes) -> None:
         """Store the file of a published task, or raise `UnusableTaskError`."""
         task = self._decode_task(task_digest, content)
@@ -98,11 +95,15 @@ class TaskTracker:
         self._set_task(self.task, None)
 
     def read_checkpoint(
-        self, network_digest: str, voter_name: str
+        self, network_digest: str, voter_name: str, first_task_digest: str = ""
     ) -> tuple[CheckpointHeader, State]:
-        """Refuse a checkpoint of an unknown task or another network. The learner is not changed."""
-        path = self._checkpoint_path
-        if not (self.has_task(digest := read_task_digest(path)) or self._has_file(digest)):
+        """Refuse a checkpoint of an unknown task or another network. The learner is not changed.
+
+        With `first_task_digest`, the caller fetches any other task, since it has been published.
+        """
+        digest = read_task_digest(path := self._checkpoint_path)
+        is_published = self.can_migrate and first_task_digest not in ("", digest)
+        if not (self.has_task(digest) or self._has_file(digest) or is_published):
             digest = self.task.compute_digest()
         header, state = read_matching_checkpoint(path, self._learner, digest)
         if header.network_digest != network_digest:

@@ -93,7 +93,7 @@ class TrainingLoop:
         self._unusable_files: set[str] = set()
         self._checked: tuple[BaseTask, int] | None = None  # a task, and the minimum of label votes
         self._may_vote = False  # under `_checked`; otherwise it abstains
-        self._replace_damaged_task(path)
+        self._fetch_checkpoint_task(path)
         self._check_first_task(path)
         self._checkpoint = CheckpointStore(path, learner, self._rounds, self._tasks)
         self._select_mergeable()
@@ -134,10 +134,10 @@ class TrainingLoop:
                 first_round, max(first_round, last_round or 0), final_round
             )
 
-    def _replace_damaged_task(self, checkpoint_path: Path) -> None:
-        if is_existing_path(checkpoint_path) and self._tasks.has_damaged_file(
-            digest := read_task_digest(checkpoint_path)
-        ):
+    def _fetch_checkpoint_task(self, checkpoint_path: Path) -> None:
+        if not (self._tasks.can_migrate and is_existing_path(checkpoint_path)):
+            return
+        if not self._tasks.has_task(digest := read_task_digest(checkpoint_path)):
             round_number = self._get_last_final_round() + 1
             for period in self._periods.periods:
                 if period.task_digest == digest and period.file_digest:

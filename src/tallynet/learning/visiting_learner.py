@@ -62,7 +62,7 @@ class VisitingLearner(LabelArchive):
         header = CheckpointHeader(type(learner).__name__, task.compute_digest(), digest, 0)
         self._deferred_state: State | None = None  # until a visit has replaced its task's file
         if is_existing_path(checkpoint_path):
-            header, state = self._tasks.read_checkpoint(digest, "phone")
+            header, state = self._tasks.read_checkpoint(digest, "phone", self._first_task_digest)
             if self._tasks.has_task(header.task_digest):
                 self._tasks.resume_learner(header, state)
             else:

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import operator
 import time
 from pathlib import Path
 from typing import NamedTuple
@@ -9,11 +10,12 @@ from typing import NamedTuple
 import msgspec
 
 from tallynet.errors import OperatorError
+from tallynet.phone.interface import logger
 from tallynet.phone.label_archive import LabelArchive
 from tallynet.phone.peer_database import import_peer_database
 from tallynet.phone.platform import ServerError
 from tallynet.phone.registration import REPEAT_INTERVAL_SECONDS, KeyRegistration
-from tallynet.phone.state import PhoneState, read_state, write_state
+from tallynet.phone.state import DamagedStateError, PhoneState, read_state, write_state
 from tallynet.runtime.copied_files import sync_peer_directory
 from tallynet.runtime.database import DATABASE_NAME
 from tallynet.runtime.directory import (
@@ -29,6 +31,7 @@ from tallynet.runtime.directory import (
 )
 from tallynet.runtime.documents import parse_file
 from tallynet.runtime.files import is_existing_path, replace_file
+from tallynet.runtime.logs import log_warning
 from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.keys import SigningKey, derive_signing_key
@@ -36,6 +39,7 @@ from tallynet.voter_protocol.statements import ServerList, Task, Ticket
 
 # The newest `ServerList`. It supplies fallback addresses to a phone that has lost `state/`.
 ADDRESS_LIST_NAME = "newest_server_list.bin"
+MAX_DAMAGED_TICKET_BYTES = 16  # half of a `network_id`
 
 
 class Credentials(NamedTuple):
@@ -60,10 +64,11 @@ class PhoneDirectory:
         self.archive = LabelArchive(path)
         self.registration: KeyRegistration | None = None
         member = load_peer_config(path).member if is_existing_path(path / CONFIG_NAME) else None
+        self._member = member
         self.host = member.host if member else ""
         self._authorization = msgspec.msgpack.encode(member) if member and member.signature else b""
         if is_existing_path(path / TICKET_NAME):
-            self.index = _read_ticket(self.path, self._key)[1].voter
+            self.index = self._load_ticket(self._find_state())[1].voter
         elif member is not None and member.is_intermittent:
             self.index = member.index
             self.registration = KeyRegistration(load_peer_directory(path), self._key.public_key)
@@ -79,7 +84,7 @@ class PhoneDirectory:
 
     def fetch_first_lists(self, timeout_seconds: float) -> tuple[ServerList, ServerList] | None:
         """Return the argument of `load_phone`, or raise `ServerError` or `RefusedError`."""
-        if self.registration is None or is_existing_path(self.state_path):
+        if self.registration is None or self._find_state() is not None:
             return None
         return self.registration.send_key(timeout_seconds)
 
@@ -104,18 +109,16 @@ class PhoneDirectory:
         if first_lists is not None:
             state = self._create_state(*first_lists)
             write_state(self.state_path, state)
-        elif self.registration is not None or is_existing_path(self.state_path):
+        elif self.registration is not None:
             state = read_state(self.state_path)
         else:
-            state = self._create_state(self._read_shipped_list())
+            state = self._find_state() or self._create_state(self._read_shipped_list(None))
         network_id = state.server_list.network_id
         shipped_list = state.fetched_list or state.server_list
         if self.registration is None:
-            encoded_ticket, ticket = _read_ticket(
-                self.path, self._key
-            )  # it may have been issued again
+            encoded_ticket, ticket = self._load_ticket(state)  # it may have been issued again
             with contextlib.suppress(OperatorError):  # the state has a list too
-                shipped_list = self._read_shipped_list()
+                shipped_list = self._read_shipped_list(state)
         else:
             ticket = Ticket(network_id, self.index, self._key.public_key, self._authorization)
             encoded_ticket = ticket.encode_record()
@@ -123,6 +126,9 @@ class PhoneDirectory:
             raise OperatorError(
                 f"{self.state_path} belongs to another network or phone than {TICKET_NAME}"
             )
+        if self.registration is None:
+            state.ticket = encoded_ticket
+            self._repair_ticket_file(encoded_ticket)
         self._load_address_list(state, shipped_list)
         self._generation = state.generation
         self._import_archived_result(state)
@@ -140,6 +146,38 @@ class PhoneDirectory:
             self._address_list = held
             with contextlib.suppress(OSError):  # only `state/` must be writable
                 replace_file(self.path / ADDRESS_LIST_NAME, held.encode_record())
+
+    def _find_state(self) -> PhoneState | None:
+        """A damaged state counts as a lost disk, as that of a peer does."""
+        with contextlib.suppress(DamagedStateError):
+            return read_state(self.state_path) if is_existing_path(self.state_path) else None
+        return None
+
+    def _load_ticket(self, state: PhoneState | None) -> tuple[bytes, Ticket]:
+        """Return the ticket of the file, or a copy if that is damaged."""
+        content = parse_file(self.path / TICKET_NAME, bytes)
+        copy = state.ticket if state and state.ticket else self._rebuild_ticket(content)
+        if copy and _is_damaged_ticket(content, copy):
+            content = copy
+        return content, _decode_ticket(self.path, content, self._key)
+
+    def _rebuild_ticket(self, content: bytes) -> bytes:
+        """Return the ticket that the files of a peer imply, if it differs from `content`."""
+        if (member := self._member) is None or member.signing_key != self._key.public_key:
+            return b""
+        with contextlib.suppress(OperatorError):
+            network_id = parse_file(self.path / SERVER_LIST_NAME, _decode_server_list).network_id
+            ticket = Ticket(network_id, member.index, member.signing_key, self._authorization)
+            if (encoded := ticket.encode_record()) != content:
+                load_peer_directory(self.path)  # it verifies `member`
+                return encoded
+        return b""
+
+    def _repair_ticket_file(self, ticket: bytes) -> None:
+        with contextlib.suppress(OSError):  # only `state/` must be writable
+            if (path := self.path / TICKET_NAME).read_bytes() != ticket:
+                logger.warning("%s is damaged, so the phone uses its copy", path)
+                replace_file(path, ticket)
 
     def _load_address_list(self, state: PhoneState, shipped_list: ServerList) -> None:
         """That file has no signature, so it supplies only fallback addresses."""
@@ -170,32 +208,50 @@ class PhoneDirectory:
 
     def _create_state(self, first_list: ServerList, newest: ServerList | None = None) -> PhoneState:
         state = PhoneState(server_list=first_list, voter=self.index, fetched_list=newest)
+        if is_existing_path(self.state_path):
+            log_warning("database_damaged", reason=f"{self.state_path} is damaged, and is replaced")
+            replace_file(self.state_path.with_suffix(".damaged"), self.state_path.read_bytes())
+            state.may_have_voted = True
         if self.registration and is_existing_path(self.path / STATE_NAME / DATABASE_NAME):
             import_peer_database(self.registration.directory, state)
         return state
 
-    def _read_shipped_list(self) -> ServerList:
+    def _read_shipped_list(self, state: PhoneState | None) -> ServerList:
         shipped_list = parse_file(self.path / SERVER_LIST_NAME, _decode_server_list)
-        if shipped_list.network_id != _read_ticket(self.path, self._key)[1].network_id:
+        if shipped_list.network_id != self._load_ticket(state)[1].network_id:
             message = f"{self.path / TICKET_NAME} is of another network than the server list"
             raise OperatorError(message)
         return shipped_list
 
 
 def verify_phone_files(path: Path) -> None:
-    """Raise if the ticket or the state in `path` is damaged. A visit repairs neither."""
+    """Raise if the ticket or the state in `path` is damaged."""
     if is_existing_path(path / TICKET_NAME):
-        _read_ticket(path, derive_signing_key((path / KEY_NAME).read_bytes()))
+        key = derive_signing_key((path / KEY_NAME).read_bytes())
+        _decode_ticket(path, parse_file(path / TICKET_NAME, bytes), key)
     if is_existing_path(path / PHONE_STATE_NAME):
         read_state(path / PHONE_STATE_NAME)
 
 
-def _read_ticket(directory: Path, key: SigningKey) -> tuple[bytes, Ticket]:
+def _decode_ticket(directory: Path, content: bytes, key: SigningKey) -> Ticket:
     path = directory / TICKET_NAME
-    encoded, ticket = parse_file(path, lambda content: (content, Ticket.decode_record(content)))
+    try:
+        ticket = Ticket.decode_record(content)
+    except FormatError as error:
+        raise OperatorError(f"cannot use {path}: {error}") from error
     if ticket.public_key != key.public_key:
         raise OperatorError(f"{path} is for another key than {KEY_NAME}")
-    return encoded, ticket
+    return ticket
+
+
+def _is_damaged_ticket(content: bytes, copy: bytes) -> bool:
+    """A ticket has no checksum, but another one has another network, key or signature."""
+    try:
+        Ticket.decode_record(content)
+    except FormatError:
+        return True
+    changed_count = sum(map(operator.ne, content, copy))
+    return len(content) == len(copy) and 0 < changed_count <= MAX_DAMAGED_TICKET_BYTES
 
 
 def _is_later(server_list: ServerList, other: ServerList) -> bool:

@@ -8,12 +8,11 @@ from functools import partial
 
 from tallynet.errors import OperatorError
 from tallynet.phone.api import PhoneRoutes
-from tallynet.phone.directory import Credentials, PhoneDirectory
+from tallynet.phone.directory import PhoneDirectory
 from tallynet.phone.hosts import EventLoopHost
 from tallynet.phone.interface import RefusedError
 from tallynet.phone.platform import SOCKET_TIMEOUT_SECONDS, ServerError
 from tallynet.phone.running_phone import RETRY_DELAY_SECONDS, RunningPhone
-from tallynet.phone.state import DamagedStateError, PhoneState
 from tallynet.phone.status import REFUSAL_CAUSES
 from tallynet.runtime.api.router import Router, RouteTable
 from tallynet.runtime.api.server import serve_http, serve_remote_http
@@ -57,23 +56,11 @@ async def serve_phone(directory: PeerDirectory, report_start: Callable[[], None]
 
 
 async def _run_phone(files: PhoneDirectory, routes: PhoneRoutes) -> None:
-    credentials, state = await _load_phone(files)
+    # The thread writes nothing, since it outlives a cancellation, and so the directory's lock.
+    first_lists = await run_in_thread(partial(files.fetch_first_lists, SOCKET_TIMEOUT_SECONDS))
+    credentials, state = files.load_phone(first_lists)
     with contextlib.closing(EventLoopHost(files, routes.notify_progress, routes.counters)) as host:
         host.write_state(state)  # a disk that has failed must work again before the phone does
         routes.attach_phone(phone := RunningPhone(host, credentials, state, files.archive), host)
         phone.start_tasks()
         raise await asyncio.shield(host.failure)
-
-
-async def _load_phone(files: PhoneDirectory) -> tuple[Credentials, PhoneState]:
-    """A damaged state counts as a lost disk, as that of a peer does.
-
-    The thread writes nothing, since it outlives a cancellation, and so the directory's lock.
-    """
-    while True:
-        first_lists = await run_in_thread(partial(files.fetch_first_lists, SOCKET_TIMEOUT_SECONDS))
-        try:
-            return files.load_phone(first_lists)
-        except DamagedStateError as error:
-            log_warning("database_damaged", reason=str(error))
-            files.state_path.replace(files.state_path.with_suffix(".damaged"))

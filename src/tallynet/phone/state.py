@@ -112,7 +112,9 @@ class PhoneState(Struct, kw_only=True):
     # It has addresses that worked, until one of the newest list has answered.
     fallback_list: ServerList | None = None
     voter: int
+    ticket: bytes = b""  # a copy of its file
     is_registered: bool = False
+    may_have_voted: bool = False  # with a damaged state; until the phone has a receipt
     last_final_round: int = 0
     final_result: HeldResult | None = None  # of that round, unless a recovery replaced later ones
     has_undelivered_labels: bool = False
@@ -270,8 +272,8 @@ def read_state(path: Path) -> PhoneState:
     content, checksum = data[:-_CHECKSUM_BYTES], data[-_CHECKSUM_BYTES:]
     if hashlib.sha256(content).digest() != checksum:
         raise DamagedStateError(
-            f"{path} is damaged: its checksum does not match. Without that file, the phone "
-            "downloads all results again"
+            f"{path} is damaged: its checksum does not match. The phone's next visit replaces it, "
+            "and downloads all results again"
         )
     version = msgspec.msgpack.decode(content, type=_Versioned).format_version
     if version != FORMAT_VERSION:

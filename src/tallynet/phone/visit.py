@@ -12,7 +12,7 @@ from tallynet.phone.results import describe_labels, fetch_state
 from tallynet.phone.session import SERVER_ERRORS, Session, log_failure
 from tallynet.phone.state import StoredVote, decode_result
 from tallynet.phone.task_files import TaskDownloads
-from tallynet.phone.votes import VoteUploader
+from tallynet.phone.votes import VoteUploader, check_vote_admitted
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import ClassRangeError, check_class_range
 from tallynet.voter_protocol.bodies import Body, Status
@@ -166,6 +166,10 @@ class Visit:
         return Outcome.FORKED
 
     async def _submit_vote(self, url: str, status: Status) -> Outcome:
+        is_unknown = self._asks_for_votes and self._state.may_have_voted and not self._state.vote
+        if is_unknown and await check_vote_admitted(self._session, url, status.attempt):
+            logger.warning("the round has a vote from before the damage to the phone's state")
+            return Outcome.NOT_VOTED
         if (vote := self._state.vote or self._store_new_vote(status)) is None:
             return Outcome.NOT_VOTED
         is_retry, vote.is_sent = vote.is_sent, True

@@ -12,8 +12,10 @@ from tallynet.voter_protocol.bodies import Body, Transfer, require_section
 from tallynet.voter_protocol.certificates import Signed, VerificationError
 from tallynet.voter_protocol.codec import PayloadCodec
 from tallynet.voter_protocol.statements import (
+    NO_DIGEST,
     VOTE_ID_BYTES,
     Inquiry,
+    Presence,
     Receipt,
     Vote,
     matches_vote_digest,
@@ -30,6 +32,18 @@ async def check_vector_sent(session: Session, url: str, round_number: int, diges
     inquiry = Inquiry(state.server_list.network_id, round_number, state.voter, vote_id)
     request = Body(signed=session.sign_statement(inquiry))
     return (await session.send_request(url, "inquiry", request))[0] != HTTPStatus.OK
+
+
+async def check_vote_admitted(session: Session, url: str, attempt: int) -> bool:
+    """Return whether the server reports a vote of this phone in `attempt` of the open round."""
+    state = session.state
+    presence = Presence(
+        state.server_list.network_id, state.voter, state.last_final_round, NO_DIGEST
+    )
+    request = Body(signed=session.sign_statement(presence))
+    report = (await session.send_request(url, "presence", request))[1].admission
+    position = (state.last_final_round + 1, attempt)
+    return report is not None and (report.round_number, report.attempt) >= position
 
 
 class VoteUploader:
@@ -109,6 +123,7 @@ class VoteUploader:
                 f"{receipt.round_number}"
             )
         self._vote.receipt, self._session.state.is_registered = certificate, True
+        self._session.state.may_have_voted = False
         record = self._session.state.get_vote_record(receipt.round_number)
         record.attempts[receipt.vote_id] = receipt.attempt
         self._session.save_state()

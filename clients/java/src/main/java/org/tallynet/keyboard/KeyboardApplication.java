@@ -122,6 +122,9 @@ public abstract class KeyboardApplication implements Application {
         synchronized (KeyboardApplication.class) { // the file refuses a second thread
             try (DurableFile file = DurableFile.open(directory, STATE_NAME)) {
                 return file.readContent();
+            } catch (DurableFile.DamagedException damage) {
+                LOGGER.warning(damage.getMessage() + ", so the keyboard begins again");
+                return null;
             }
         }
     }

@@ -13,6 +13,7 @@ final class Body {
     static final int TRANSFER = 4;
     static final int PAYLOAD = 5;
     static final int EVIDENCE = 6;
+    static final int ADMISSION = 8;
     static final int HELD_HASH = 10;
     static final int REPEAT = 11;
     static final int MAX_SIZE = PayloadCodec.computeMaxSize(Task.MAX_PROBE_COUNT) + 128 * 1024;
@@ -41,7 +42,8 @@ final class Body {
     }
 
     private static boolean isKnown(int tag) {
-        return tag >= SIGNED && tag <= EVIDENCE || tag == HELD_HASH || tag == REPEAT;
+        return tag >= SIGNED && tag <= EVIDENCE
+                || tag == ADMISSION || tag == HELD_HASH || tag == REPEAT;
     }
 
     boolean hasSection(int tag) {

@@ -1,13 +1,18 @@
 package org.tallynet.voter;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.logging.Logger;
 import org.tallynet.voter.Records.Receipt;
 import org.tallynet.voter.Records.Result;
 
@@ -19,6 +24,8 @@ final class PhoneState implements Closeable {
     private static final int HASH_PREFIX_SIZE = 8;
     private static final int MAX_UNCHECKED_COUNT = 32;
     private static final String LIST_COPY_NAME = "newest_server_list";
+    private static final String TICKET_COPY_NAME = "ticket_copy";
+    private static final Logger LOGGER = Logger.getLogger("org.tallynet.voter");
 
     /** The certificates of a receipt and of its round's result. */
     static final class UncheckedReceipt {
@@ -35,6 +42,8 @@ final class PhoneState implements Closeable {
     private final DurableFile file;
     /** It has a file of its own, which supplies fallback addresses once the state is lost. */
     private ServerList copiedList;
+    /** It has a file of its own, which supplies the ticket if the state is damaged. */
+    private byte[] copiedTicket;
 
     ServerList serverList;
     /** It has addresses that worked, until one of the newest list has answered. */
@@ -43,6 +52,8 @@ final class PhoneState implements Closeable {
     /** Whether the servers have answered the ticket with invalid_ticket. */
     boolean isTicketRefused;
     boolean isRegistered;
+    /** Whether a damaged state may have had a vote; until the phone has a receipt. */
+    boolean mayHaveVoted;
 
     int lastFinalRound;
     /** That of lastFinalRound, unless a recovery has replaced later rounds. */
@@ -87,7 +98,8 @@ final class PhoneState implements Closeable {
             state.serverList = new ServerList(shippedListStatement);
             state.copiedList = state.serverList; // the shipped one needs no copy
             byte[] networkId = state.serverList.networkId;
-            byte[] content = state.file.readContent();
+            state.readTicketCopy();
+            byte[] content = state.readUndamagedContent();
             if (content != null) {
                 state.decodeFields(new RecordReader(content));
             }
@@ -99,6 +111,37 @@ final class PhoneState implements Closeable {
         } catch (IOException | RuntimeException error) {
             state.close();
             throw error;
+        }
+    }
+
+    /** A damaged state counts as a lost one. The next save replaces it. */
+    private byte[] readUndamagedContent() throws IOException {
+        try {
+            return file.readContent();
+        } catch (DurableFile.DamagedException damage) {
+            LOGGER.warning(damage.getMessage() + ", so the phone downloads all results again");
+            Path path = directory.toPath().resolve("state");
+            Files.copy(path, path.resolveSibling("state.damaged"), REPLACE_EXISTING);
+            ticket = copiedTicket;
+            mayHaveVoted = true;
+            return null;
+        }
+    }
+
+    private void readTicketCopy() {
+        try (DurableFile copy = DurableFile.open(directory, TICKET_COPY_NAME)) {
+            copiedTicket = copy.readContent();
+        } catch (IOException error) {
+            copiedTicket = null; // the next save replaces it
+        }
+    }
+
+    private void writeTicketCopy() throws IOException {
+        if (ticket != null && !Arrays.equals(ticket, copiedTicket)) {
+            try (DurableFile copy = DurableFile.open(directory, TICKET_COPY_NAME)) {
+                copy.replaceContent(ticket);
+            }
+            copiedTicket = ticket;
         }
     }
 
@@ -261,7 +304,9 @@ final class PhoneState implements Closeable {
         for (UncheckedReceipt unchecked : uncheckedReceipts) {
             writeOptional(writer, unchecked.receipt, unchecked.result);
         }
+        writer.writeByte(mayHaveVoted ? 1 : 0);
         file.replaceContent(writer.toBytes());
+        writeTicketCopy();
         writeListCopy();
     }
 
@@ -297,6 +342,7 @@ final class PhoneState implements Closeable {
             for (int count = reader.readByte(); count > 0; count--) {
                 readUncheckedReceipt(reader);
             }
+            mayHaveVoted = reader.countRemaining() > 0 && reader.readFlag();
         }
     }
 

@@ -30,6 +30,15 @@ final class Records {
                 .toBytes();
     }
 
+    /** Its nonce is zero. */
+    static byte[] encodePresence(byte[] networkId, int voter, int votedRound) {
+        return RecordWriter.beginStatement("TLY1PRES", networkId)
+                .writeInteger(voter)
+                .writeInteger(votedRound)
+                .writeBytes(new byte[RecordReader.DIGEST_SIZE])
+                .toBytes();
+    }
+
     static byte[] encodeAccess(ServerList serverList, int voter, byte[] ticket) {
         return RecordWriter.beginStatement("TLY1ACCS", serverList.networkId)
                 .writeInteger(serverList.sequence)

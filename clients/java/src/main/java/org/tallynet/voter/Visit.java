@@ -174,6 +174,10 @@ final class Visit {
             throws IOException, ServerFailure, RoundsReplaced {
         boolean isRetry = state.votePayload != null;
         if (!isRetry) {
+            if (state.mayHaveVoted && uploader.checkVoteAdmitted(server, status.attempt)) {
+                LOGGER.warning("the round has a vote from before the damage to the phone's state");
+                return Outcome.NOT_VOTED;
+            }
             Task task = tasks.findOpenTask() == null ? status.task : tasks.findOpenTask();
             if (!status.task.equals(task) || !tasks.hasTask(task)) {
                 Task expected = status.task.equals(task) ? shippedTask : task;

@@ -62,6 +62,23 @@ final class VoteUploader {
         sendPayload(server, signed, attempt, 0, state.votePayload, isRetry);
     }
 
+    /** Returns whether the server reports a vote of this phone in that attempt of the round. */
+    boolean checkVoteAdmitted(Server server, int attempt)
+            throws IOException, ServerFailure, RoundsReplaced {
+        byte[] statement =
+                Records.encodePresence(state.serverList.networkId, voter, state.lastFinalRound);
+        byte[] signed = Signed.signStatement(statement, voter, key);
+        byte[] request = new RecordWriter().writeSection(Body.SIGNED, signed).toBytes();
+        Body answer = gateways.sendRequest(server, "presence", "", request).body;
+        if (!answer.hasSection(Body.ADMISSION)) {
+            return false;
+        }
+        RecordReader reader = new RecordReader(answer.getSection(Body.ADMISSION));
+        int roundNumber = reader.readIndex("round_number");
+        return roundNumber > state.lastFinalRound + 1
+                || roundNumber == state.lastFinalRound + 1 && reader.readIndex("attempt") >= attempt;
+    }
+
     boolean isReceiptForStoredVote() throws FormatException {
         byte[] digest = Crypto.computeVectorDigest(decodeVote().vector);
         byte[] voteId = Arrays.copyOf(digest, Records.VOTE_ID_SIZE);
@@ -119,6 +136,7 @@ final class VoteUploader {
                 "the receipt's attempt is " + receipt.attempt + "; expected " + openAttempt);
         state.receipt = certificate.encoded;
         state.isRegistered = true;
+        state.mayHaveVoted = false;
         state.save();
     }
 }
