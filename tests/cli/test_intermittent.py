@@ -18,6 +18,7 @@ from tallynet.phone import api, reads
 from tallynet.phone.failover import Failover
 from tallynet.phone.platform import ServerError
 from tallynet.phone.registration import KeyRegistration
+from tallynet.phone.running_phone import RunningPhone
 from tallynet.protocol.genesis import Settings
 from tallynet.runtime.api.exchange import Response, build_json_response
 from tallynet.runtime.api.npz_format import decode_npz
@@ -273,7 +274,15 @@ def test_phone_rejects_a_forged_record(tmp_path, free_ports, monkeypatch):
 
     async def forge_answer(target, session, url, *arguments):
         """Each forgery is used once."""
-        return forgeries.pop(target, None) or await read_target(target, session, url, *arguments)
+        forgery = forgeries.pop(target.partition("?")[0], None)
+        return forgery or await read_target(target, session, url, *arguments)
+
+    def keep_phone(self):
+        running_phones.append(self)
+        start_tasks(self)
+
+    start_tasks, running_phones = RunningPhone.start_tasks, []
+    monkeypatch.setattr(RunningPhone, "start_tasks", keep_phone)
 
     try:
         run_command("cluster", "start", directory, "--peer=0", "--peer=1")
@@ -293,6 +302,7 @@ def test_phone_rejects_a_forged_record(tmp_path, free_ports, monkeypatch):
                 {"height": record.height - 1},
                 {"state": "open"},
             ):
+                running_phones[-1]._chain.records.clear()
                 forgeries["/v1/rounds/1"] = build_json_response(replace(record, **changes))
                 assert phone.client.get_record(1, HANG_TIMEOUT_SECONDS) == record, changes
                 assert not forgeries
