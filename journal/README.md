@@ -287,7 +287,9 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [devices-2: behind a shared URL, a new IP address cost a running phone its vote](bugs/devices-2-shared-url-counted-as-one-server.md)
 - [devices-3: behind a shared URL, evidence of a fork reached one server](bugs/devices-3-evidence-reached-one-server.md)
 - [devices-4: a vote did not resume after a silent cut](bugs/devices-4-upload-left-the-server-with-its-parts.md)
+- [devices-5: one flipped bit ended every visit](bugs/devices-5-flipped-bit-ended-every-visit.md)
 - [devices-6: an expired TLS root stranded Python phones](bugs/devices-6-expired-tls-root.md)
+- [devices-7: the documented migration of a `TorchLearner` ended its bridge](bugs/devices-7-torch-migration-ended-the-bridge.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
 - [disk-3: an idle peer did not notice a deleted `state/`](bugs/disk-3-idle-peer-misses-deleted-state.md)

@@ -145,12 +145,12 @@ class TorchLearner(FeatureLearner):
                     f"state_dict entry {name} has type {type(value).__name__}; expected a tensor, "
                     "also from get_extra_state, since a checkpoint stores only arrays"
                 )
+        self._architecture = self._describe_initial_module(module, row_width, task)
         self.module = module
         self._unwrapped_module = module  # a wrapper in `self.module` prefixes the parameter names
         self._create_optimizer = create_optimizer
         self._epoch_count = epoch_count
         self._batch_size = batch_size
-        self._architecture = describe_module(module, row_width)
         self._merged_names = list(_find_trainable_parameters(module))
         self._eval_layers = [layer for layer in module.modules() if not layer.training]
         initial_rows = self._read_merged_rows()
@@ -194,6 +194,18 @@ class TorchLearner(FeatureLearner):
                 size = parameter.numel()
                 parameter.copy_(values[:size].view(parameter.shape))
                 values = values[size + -size % row_width :]
+
+    def _describe_initial_module(
+        self, module: torch.nn.Module, row_width: int, task: Task | None
+    ) -> Architecture:
+        """`change_task` may call `__init__` again, with the module that it has trained."""
+        current = describe_module(module, row_width)
+        if module is not getattr(self, "_unwrapped_module", None):
+            return current
+        initial: Architecture = self._architecture
+        is_reset = task and task.bridge and task.bridge.architecture == current
+        is_reshaped = (initial.name, initial.row_width) != (current.name, current.row_width)
+        return current if is_reset or is_reshaped else initial
 
     def _list_merged_parameters(self) -> list[torch.nn.Parameter]:
         is_wrapped = self._unwrapped_module in self.module.modules()
