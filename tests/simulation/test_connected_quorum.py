@@ -5,7 +5,9 @@ from random import Random
 
 import pytest
 
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
+from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.roles.proposer import blocked_leaders
 from tallynet.simulation.scenario import build_member
 from tests.simulation.mixed_fleets import cut_links, start_mixed_fleet
@@ -16,6 +18,7 @@ from tests.simulation.support import (
     get_status,
     list_abort_reasons,
     run_round,
+    start_fleet,
     start_network,
     start_peers,
     submit_votes,
@@ -160,3 +163,21 @@ def test_layout_excludes_the_partly_linked_servers_within_two_aborts(is_large_fl
     simulation.wait_for_round(2, 600)
 
     assert len(list_abort_reasons(simulation)) <= 2
+
+
+def test_abort_keeps_the_voter_that_waits_for_its_admission():
+    """hang-613: the servers alone are a quorum without missing links too, but lack that vote."""
+    simulation, servers, _ = start_fleet(14, 0, 8)
+    epoch, voter, missed = simulation.chain.epoch, 14, PeerSet.from_indices(servers[:2])
+    leaders = simulation.nodes[
+        2
+    ].process.peer._sequence.attempt._proposer.supervisor.blocked_leaders
+    cells, voters = (
+        PeerSet.from_index(epoch.layout.get_cell(voter).index),
+        PeerSet.from_index(voter),
+    )
+    leaders.add_report(CellReport(epoch.height, blocked_cells=cells, blocked_voters=voters))
+
+    peers = leaders.select_linked_peers(epoch.registry.acceptors, NO_PEERS, ((voter, missed),))
+
+    assert peers == epoch.registry.acceptors - missed

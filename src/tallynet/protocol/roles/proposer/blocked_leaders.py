@@ -67,10 +67,13 @@ class BlockedLeaders:
             and epoch.settings.cluster_version >= VERSION_8
         )
 
-    def select_linked_peers(self, responders: PeerSet, links: MissingLinks) -> PeerSet:
+    def select_linked_peers(
+        self, responders: PeerSet, admitted: PeerSet, links: MissingLinks
+    ) -> PeerSet:
         """Return a quorum without missing `links`, or no peer if they do not yield a new one.
 
         This peer's own links may be partial, so a server that only others reach is a candidate too.
+        A voter that waits for its admission stays, since its vote needs links to the holders.
         """
         candidates = responders
         for _, servers in links:
@@ -80,11 +83,13 @@ class BlockedLeaders:
             unlinked[peer] |= servers
             for server in servers & candidates:
                 unlinked[server] |= PeerSet.from_index(peer)
-        peers = candidates
-        while degrees := {p: len(unlinked[p] & peers) for p in peers if unlinked[p] & peers}:
+        peers, voters = candidates, self.find_blocked_voters() - admitted
+        while degrees := {
+            p: len(unlinked[p] & peers) for p in peers - voters if unlinked[p] & peers
+        }:
             ordered = self._shuffle_peers(PeerSet.from_indices(degrees))
             peers -= PeerSet.from_index(max(ordered, key=degrees.__getitem__))
-        is_new = peers not in (responders, candidates)
+        is_new = peers not in (responders, candidates, self._epoch.layout.reachable)
         return peers if is_new and self._is_sufficient(peers) else NO_PEERS
 
     def select_connected_peers(self, responders: PeerSet, admitted: PeerSet) -> PeerSet:

@@ -179,7 +179,7 @@ class DecisionBuilder:
         if isinstance(outcome, Abort) and not (joins or plan.applied or plan.leaving):
             leaders, admitted = self._supervisor.blocked_leaders, self._supervisor.admitted
             reachable = leaders.select_linked_peers(
-                reachable, self._evidence.missing_links
+                reachable, admitted, self._evidence.missing_links
             ) or leaders.select_connected_peers(reachable, admitted)
         keeps_layout = isinstance(outcome, Checkpoint) and self._checkpoints.keeps_layout
         has_new_acceptors = not all(member.is_intermittent for member in joins)
