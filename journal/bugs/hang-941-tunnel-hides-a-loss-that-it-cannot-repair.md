@@ -9,5 +9,6 @@
 - **Fix:** It counts only for those votes. Any other loss causes its abort after 6 s, which releases that cell, and the tunnel then recovers its votes.
   With only this change, round 4 of 78078 is final at 414 s instead of after 855 s, with 26 votes (simulated). 205606 also needed [hang-942](hang-942-listed-quorum-waits-for-a-holder-that-cannot-decide.md).
 - **Wrong guess:** The 250 requests and refusals a second of 205606 looked like a loop. They are the 128 SUM tasks of a fold, each of which asks three executors in turn, with the usual backoff. They end with the stall.
-- **Cost:** A stored sum whose keepers answer only through the tunnel is dropped like one whose keepers are down.
+- **A mistake of the first fix:** It applied to a stored sum too, which an abort drops and does not recover. A tester, a model, saw that by reading. Keepers that answer through the tunnel keep the sum again,
+  and the round waits for a link to them (`test_keepers_behind_the_tunnel_prove_no_loss_of_the_sum` in `tests/simulation/test_holder_tunnel.py`).
 - **Test:** `test_listed_quorum_of_votes_does_not_wait_for_a_holder_that_cannot_decide[True]` in `tests/simulation/test_split_servers.py`.

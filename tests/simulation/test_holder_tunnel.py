@@ -6,7 +6,9 @@ from msgspec.structs import replace
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.inventory import InventoryReply, SealedMessage
+from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskRequest, TaskResult
+from tallynet.protocol.roles.proposer.loss_reports import LossKind
 from tallynet.runtime.keys import derive_tunnel_key, generate_peer_key
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -191,3 +193,16 @@ def test_listed_votes_whose_holders_only_a_relay_reaches_cost_no_tally_timeout(r
     simulation.network.lost_types = set()
 
     assert simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted.keys() >= voters | others
+
+
+def test_keepers_behind_the_tunnel_prove_no_loss_of_the_sum():
+    simulation, servers, _ = start_fleet(5, 0, 8)
+    epoch, keepers = simulation.chain.epoch, PeerSet.from_indices(servers[1:])
+    losses = simulation.nodes[0].process.peer._sequence.attempt._proposer.supervisor.losses
+    losses.add_report(InputLost(epoch.height, 0, 0, None, keepers, is_sum=True))
+
+    losses.record_complete_poll(epoch.registry.acceptors - keepers, tunneled=keepers)
+    assert not losses.list_proven_losses(LossKind.SUM)
+
+    losses.record_complete_poll(epoch.registry.acceptors - keepers)
+    assert losses.list_proven_losses(LossKind.SUM)

@@ -106,16 +106,17 @@ class LossReports:
         return max(map(self._times.__getitem__, self.list_proven_losses(kind)), default=-math.inf)
 
     def _find_available(self, loss: Loss) -> PeerSet:
-        """The tunnel fetches no closed set, no blob, and no vote of a height without a release.
+        """The tunnel fetches no closed set, and no vote of a height without a release.
 
         A poll can also reach a source that no executor reaches, and only a release opens a tunnel.
+        A dropped sum is not recovered, so any answer of its keepers prevents that.
         """
         if loss.kind is LossKind.VOTES and not loss.is_recovered(self._ledger):
             start_time = self._start_times[loss.height, loss.cell_index]
             if self._clock.now >= start_time + self._timing.failover_timeout_seconds:
                 return NO_PEERS
         is_tunneled = loss.voter is not None and loss.height in self._ledger.released
-        return self.reachable if is_tunneled else self._responders
+        return self.reachable if is_tunneled or loss.kind is LossKind.SUM else self._responders
 
     def _list_reports(self) -> dict[Loss, float]:
         start_time = self._clock.now - self._timing.abort_timeout_seconds
