@@ -77,7 +77,6 @@ def create_network(scenario: Scenario, seed: int, directory: Path) -> dict[int, 
         *("--probes", task.probe_count, "--classes", task.class_count),
         *("--task-digest", task.task_digest, "--holders-per-cell", scenario.holders_per_cell),
         *("--retained-rounds", RETAINED_ROUND_COUNTS[1], "--expire-after-rounds", 2),
-        "--allow-small-cells",
     )
     for peer in scenario.spare_servers:
         path, certificate = get_peer_directory(cluster, peer), directory / "certificate.json"

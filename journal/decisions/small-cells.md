@@ -1,6 +1,6 @@
 # Cells too small for a random loss
 
-A random loss of 30% can take every holder of a cell of up to about 6, and the status called such votes fully redundant ([known-5](../bugs/known-5-small-cell-has-a-null-status.md)).
+A random loss of 30% can take every holder of a cell of up to about 6, and the status calls such votes fully redundant ([known-5](../bugs/known-5-small-cell-has-a-null-status.md)).
 
 | option | result |
 | --- | --- |
@@ -9,8 +9,8 @@ A random loss of 30% can take every holder of a cell of up to about 6, and the s
 | `cluster init` refuses a value that is too small for the roster | It breaks scripts of 0.3.0, and a roster grows. |
 | Existing networks only name the shortfall in `health` | No order can change the setting, so the alert would have no remedy. |
 | A floor in every placement | The simulator and the fault check need several cells among a dozen peers, to lose a whole one. |
-| **A floor at `cluster init`, and in the placements of upgraded networks** | Chosen. The case ends for every operator, the null status stays attainable, and no fault test changes. |
+| A floor of 10 at `cluster init`, and in the placements of upgraded networks | Built in `f5ccd248`, and undone. No fault test changed, and the null status stayed attainable. But it overrode a documented setting that the operator had chosen, so every script that needs several cells among a dozen servers got one or two. Those needed a new option, and with it the status was as wrong as before. |
 
-The floor is 10, because the number of cells is rounded: 15 servers then make two cells of 7. A random 30% takes all of 7 holders in at most 1 of 4,500 draws, and 7 is the smallest size at which the margin of 4 standard deviations leaves a holder in a fleet of any size (calculated).
+None is in the product, so the bug is open. The default of 96 holders is not affected.
 
-No new field marks the choice. A genesis of cluster version 8 has a lower value only through `--allow-small-cells`, and an earlier genesis never had that choice. So the floor applies to the placements of version 3 on an earlier genesis, and every peer derives the same layout from the chain.
+A floor would be 10, because the number of cells is rounded: 15 servers then make two cells of 7. A random 30% takes all of 7 holders in at most 1 of 4,500 draws, and 7 is the smallest size at which the margin of 4 standard deviations leaves a holder in a fleet of any size (calculated).

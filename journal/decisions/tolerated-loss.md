@@ -73,4 +73,4 @@ A holder that misses a vote and returns during the height now asks for a renewal
 
 ## Limits
 
-A cell of three whole copies can still lose all of them to a random 30%. Only three servers, or a test, [make one](small-cells.md).
+A cell of three whole copies can still lose all of them to a random 30%. Only `--holders-per-cell`, or three servers, make one.

@@ -46,7 +46,7 @@ def test_options_reach_every_peer(tmp_path):
         "--peers 2 --first-port 5000 --first-api-port 6000 --probes 9 --classes 3 "
         "--straggler-timeout 0.5 --quorum-percent 70 --cohort-minimum-percent 10 "
         "--retained-rounds 5 --task-digest abc --averaged-probes 4 --holders-per-cell 8 "
-        "--target-participation-percent 85 --target-timeout 90 --allow-small-cells"
+        "--target-participation-percent 85 --target-timeout 90"
     )
     run_command("cluster", "init", tmp_path / "new/cluster", *options.split())
     peer = load_peer_directory(tmp_path / "new/cluster/peers/0001")
@@ -209,10 +209,3 @@ def test_missing_or_damaged_manifest_is_named(tmp_path):
     for text in ("{", '{"peers": []}'):
         (tmp_path / "cluster.json").write_text(text)
         assert "cannot use" in run_command("cluster", "start", tmp_path, exit_code=1)
-
-
-def test_small_cells_are_enlarged(tmp_path):
-    output = run_command("cluster", "init", tmp_path, "--peers=2", "--holders-per-cell=3")
-
-    assert "raised from 3 to 10" in output
-    assert load_peer_directory(tmp_path / "peers/0000").genesis.settings.holders_per_cell == 10

@@ -74,7 +74,6 @@ def run_cell_network(directory):
     task = learners.create_feature_task()
     write_roster(roster_path := directory.parent / "roster.csv")
     options = f"{task.format_init_options()} --holders-per-cell=4 --retained-rounds=7"
-    options += " --allow-small-cells"
     create_network(network, f"--roster={roster_path} {options}")
     running, acknowledgements = set(range(PEER_COUNT)), []
 

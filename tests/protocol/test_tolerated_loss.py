@@ -1,6 +1,5 @@
 """The placement and the status, against an oracle that deletes servers and counts fragments."""
 
-import math
 from random import Random
 
 import pytest
@@ -9,11 +8,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Member, Settings
 from tallynet.protocol.placement.keepers import Keepers, compute_keeper_loss
 from tallynet.protocol.placement.layout import Layout
-from tallynet.protocol.placement.placement import (
-    PLACEMENT_VERSION,
-    SAFE_HOLDERS_PER_CELL,
-    Placement,
-)
+from tallynet.protocol.placement.placement import PLACEMENT_VERSION, Placement
 from tallynet.protocol.placement.redundancy import (
     compute_storage_requirement,
     find_required_servers,
@@ -70,16 +65,6 @@ def test_admitted_vote_survives_the_loss_of_the_placed_servers(seed):
     assert find_fatal_loss(random, members, running, layout, count_twelfth) is None
     holders = HolderSets.from_layout(layout)
     assert VoteRedundancy(layout, layout.reachable).find_weak_cell(holders) is None
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_random_loss_rarely_takes_a_whole_cell_of_the_safe_size(seed):
-    _, members, absent, _ = draw_fleet(seed)
-    layout = build_layout(members, absent, holders_per_cell=SAFE_HOLDERS_PER_CELL)
-    size, lost_count = min(len(cell.holders) for cell in layout.cells), 3 * len(members) // 10
-
-    probability = math.comb(lost_count, size) / math.comb(len(members), size)
-    assert len(layout.cells) == 1 or probability < 1 / 1_000
 
 
 @pytest.mark.parametrize("version", [2, PLACEMENT_VERSION])

@@ -35,7 +35,6 @@ from tallynet.cluster.table import DEFAULT_ENCODING
 from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.placement.placement import SAFE_HOLDERS_PER_CELL, enlarge_small_cells
 from tallynet.protocol.records.handover import format_ranges, merge_ranges
 from tallynet.protocol.records.registry import compute_fraction
 from tallynet.runtime.api.bodies import PeerStatus
@@ -117,14 +116,7 @@ cluster.add_command(raise_cluster_version)
 @click.option(
     "--holders-per-cell",
     default=DEFAULTS.holders_per_cell,
-    help=f"Peers that store the votes of one cell; less than {SAFE_HOLDERS_PER_CELL} is raised to "
-    "that. A large network adds a third by itself.",
-)
-@click.option(
-    "--allow-small-cells",
-    "allows_small_cells",
-    is_flag=True,
-    help="For tests: keep a lower --holders-per-cell. A random loss can then take a whole cell.",
+    help="Peers that store the votes of one cell. A large network adds a third by itself.",
 )
 @single_server_option
 def initialize_cluster(
@@ -135,7 +127,6 @@ def initialize_cluster(
     first_api_port: int | None,
     gateway_port: int | None,
     roster_encoding: str,
-    allows_small_cells: bool,
     allows_single_server: bool,
     **setting_values: Any,
 ) -> None:
@@ -169,13 +160,6 @@ def initialize_cluster(
             f"--minimum-label-votes is {minimum}; the task's learners need "
             f"{settings.task_minimum_label_votes}. Build the task with the lower minimum."
         )
-    if settings.holders_per_cell < SAFE_HOLDERS_PER_CELL and not allows_small_cells:
-        click.echo(
-            f"Warning: --holders-per-cell is raised from {settings.holders_per_cell} to "
-            f"{SAFE_HOLDERS_PER_CELL}, since a loss of 30% could take a whole smaller cell.",
-            err=True,
-        )
-        settings = enlarge_small_cells(settings)
     create_cluster(directory, entries, settings, gateway_port)
     click.echo(
         f"Created {format_count(len(entries), 'peer')} in {directory}.\n"

@@ -18,12 +18,7 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Removal, Settings
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.placement.layout import Layout, build_layout, get_proposer_offset
-from tallynet.protocol.placement.placement import (
-    MINIMUM_CELL_SIZE,
-    PLACEMENT_VERSION_OF_CLUSTER_7,
-    build_placement,
-    enlarge_small_cells,
-)
+from tallynet.protocol.placement.placement import MINIMUM_CELL_SIZE, build_placement
 from tallynet.protocol.placement.released_layout import ReleasedLayout
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
 from tallynet.protocol.records.batch import Batch, Sum
@@ -349,11 +344,7 @@ class History:
         demoted = NO_PEERS if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).demoted
         settings = self.get_settings(position.round_number)
         reset_height = self.find_reset_height(position.round_number, height)
-        # A genesis of version 8 has small cells only by the operator's explicit choice.
-        is_upgraded = self._genesis.settings.cluster_version < VERSION_8
-        is_enlarged = is_upgraded and version > PLACEMENT_VERSION_OF_CLUSTER_7
-        placed_settings = enlarge_small_cells(settings) if is_enlarged else settings
-        placement = build_placement(placed_settings, registry, placed, version)
+        placement = build_placement(settings, registry, placed, version)
         offset = get_proposer_offset(placement, height)
         layout = build_layout(settings, placement, reachable, leaving, demoted, offset)
         named = () if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).incarnations

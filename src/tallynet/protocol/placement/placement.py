@@ -11,7 +11,6 @@ from functools import cached_property, lru_cache
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tallynet.consensus.peer_set import PeerSet
@@ -56,9 +55,6 @@ PLACEMENT_VERSION = 3
 PLACEMENT_VERSION_OF_CLUSTER_7 = 2
 # A majority of a smaller cell does not survive one lost disk.
 MINIMUM_CELL_SIZE = 3
-# From this `holders_per_cell` on, each of several cells has 7 holders or more. The tolerated random
-# loss can take all of fewer, which no status reports. See journal/decisions/small-cells.md.
-SAFE_HOLDERS_PER_CELL = 10
 
 _Integers = TypeVar("_Integers", int, NDArray[np.uint64])
 
@@ -375,7 +371,3 @@ def build_placement(
     settings: Settings, registry: Registry, reachable: PeerSet, version: int = 0
 ) -> Placement:
     return Placement(settings, registry, reachable, version)
-
-
-def enlarge_small_cells(settings: Settings) -> Settings:
-    return replace(settings, holders_per_cell=max(settings.holders_per_cell, SAFE_HOLDERS_PER_CELL))
