@@ -10,8 +10,9 @@ from benchmarks.harness.workload import compute_quorum
 
 ZERO_ID = bytes(20).hex()
 _COMMON_ERRORS = {(429, "rate_limited"), (503, "overloaded"), (503, "unavailable")}
-_READ_ERRORS = {*_COMMON_ERRORS, (403, "revoked")}  # reads are signed too
-_SIGNED_ERRORS = {*_READ_ERRORS, (403, "not_registered"), (408, "timeout")}
+# Reads are signed too, and a server that lags does not know an imported phone, which has no ticket.
+_READ_ERRORS = {*_COMMON_ERRORS, (403, "revoked"), (403, "not_registered")}
+_SIGNED_ERRORS = {*_READ_ERRORS, (408, "timeout")}
 # What a valid request may get while no fault exceeds the bounds.
 DOCUMENTED_ERRORS = {
     "state": _READ_ERRORS,
