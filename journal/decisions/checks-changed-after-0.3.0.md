@@ -97,3 +97,26 @@ The round needs that phone's confirmation, as documented, but the core lacked it
 | The sibling of `test_leader_redirects_no_fragment…` requires no request. | The original still requires one. |
 
 Not read again: the ports of the keyboard's held-out tests, and the external checks whose scripts are lost. The two false alarms, `_wait_for_repair` and hang-712, remain.
+
+## From `9959936f` to `305bf615`
+
+A second reader, a model, read each change of an existing test or checker. It had written none of them, and judged by reading.
+
+| rejected: the old check was wrong, but the new one allows too much | why | proposed correction |
+| --- | --- | --- |
+| The simulator accepts `vote_unknown` after any abort (71fd9bed). | The guarantees allow that only after a lost disk. The check also accepts it from a peer that never lost one, if the vector was never acknowledged. | Require a disk loss for that case. |
+| `final_before_confirmations` counts the Java phones. | Each counts for every later round from its first call on, even if it is unregistered or has not visited since. So the fleets that have them miss a shortfall of two more confirmations. | Count only a registered phone with a visit between the proposal and the first use. |
+
+| accepted | reason |
+| --- | --- |
+| `order_left_pending` (seed 9010) | The manual keeps an upgrade pending while an acceptor is silent. Other orders have the same limit as before. Any fault of an acceptor excuses the round, even one that does not silence it. |
+| The core with joins (seed 7500034); no phone vouches for a height; wipes at an unlearned height ([hang-906](../bugs/hang-906-chosen-checkpoint-that-nobody-learns.md)) | Each old check required progress beyond a stated bound. The first grants a quorum, which can exceed the confirming majority, but now only after an expiry or a new quorum. |
+| A list with `first_replaced_round`; a move counts as a lost disk | The runs now have recoveries. A list that replaces a phone's final round still fails. |
+| The stored history of 40 s | It has the new events, and each rule must still fail on its mutation. |
+| The former expected failure of known-5 | It follows the fix: an upgraded network, and no excuse for a summed vote. It skips the first round of version 8, whose cells are still small, as the manual says. |
+| The former expected failure of clients-4 | Its upload now has the mark of a running phone, and another test shows that the phone sends it. A phone of 0.3.0 sends none. |
+| `test_damaged_state_is_an_error_and_is_kept` is deleted. | The behavior changed. Its replacement requires the damaged copy, and no second vector. |
+| `collect_attendances`; hang-613 and operator-9 | An answer may now be "unknown", but never incomplete. What remains of each bug is still an expected failure. |
+| The other former expected failures; the rule of inclusion; `budgets.py`; `test_split_servers.py`, `test_split_cells.py`, `test_outages.py`, `test_pacing.py`, `test_rounds.py`, `test_addresses.py`, `test_inquiries.py` | As strict or stricter. The remaining changes are set-up. |
+
+No new line of the guarantees weakens a promise. "Three exceptions" for a repeated vote leaves out a fourth, which the section's last paragraph keeps: `round_closed` after the voter's disk loss.
