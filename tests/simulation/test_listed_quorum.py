@@ -32,6 +32,5 @@ def test_other_servers_end_a_round_whose_quorum_of_votes_is_in_a_stored_sum(is_s
     cut_links(simulation, holders, outbound_only[2:])
     simulation.stop_peers(holders if is_stopped else [])
 
-    assert simulation.wait_for_round(2, 4 * TIMEOUT_SECONDS).counted.keys() >= set(
-        outbound_only[:-1]
-    )
+    voters = set(simulation.wait_for_round(2, 4 * TIMEOUT_SECONDS).counted)
+    assert voters >= {*outbound_only[:-1], *([] if is_stopped else holders)}

@@ -25,7 +25,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member
 from tallynet.protocol.messages.base import Message
-from tallynet.protocol.messages.blobs import BlobReceipt, StoreBlob
+from tallynet.protocol.messages.blobs import BlobReceipt, BlobReply, BlobRequest, StoreBlob
 from tallynet.protocol.messages.dispersal import (
     Admission,
     AdmitRequest,
@@ -48,8 +48,8 @@ MAX_DIALLING_PEER_COUNT = 128
 
 _VoterRequest = FreshnessRequest | AdmitRequest | Upload
 _LeaderReply = FreshnessReply | SlotFree | Admission
-_Request = InventoryRequest | FragmentsRequest | StoreBlob | _VoterRequest
-_Reply = InventoryReply | FragmentsReply | BlobReceipt | _LeaderReply
+_Request = InventoryRequest | FragmentsRequest | StoreBlob | BlobRequest | _VoterRequest
+_Reply = InventoryReply | FragmentsReply | BlobReceipt | BlobReply | _LeaderReply
 _DECODER = BoundedDecoder(Ping | Pong | _Request | _Reply)
 
 

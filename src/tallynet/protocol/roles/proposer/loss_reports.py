@@ -109,7 +109,6 @@ class LossReports:
         """The tunnel fetches no closed set, and no vote of a height without a release.
 
         A poll can also reach a source that no executor reaches, and only a release opens a tunnel.
-        A dropped sum is not recovered, so any answer of its keepers prevents that.
         """
         if loss.kind is LossKind.VOTES and not loss.is_recovered(self._ledger):
             start_time = self._start_times[loss.height, loss.cell_index]

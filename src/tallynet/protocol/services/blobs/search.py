@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Iterable, Iterator
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.holder_tunnel import HolderTunnel
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import Outcome, PendingRequest
 from tallynet.protocol.messages.base import Message
-from tallynet.protocol.messages.blobs import ShareChunk
+from tallynet.protocol.messages.blobs import BlobRequest, ShareChunk
 from tallynet.protocol.records.blob import (
     DATA_FRAGMENT_COUNT,
     WHOLE,
@@ -47,6 +48,7 @@ class BlobSearch:
         self._request = PendingRequest(detector, keeps_denials=False)
         self._buffers: dict[int, ShareBuffer] = {}  # by source
         self._request_times: dict[int, float] = {}  # by source: of its oldest unanswered request
+        self._tunnel_times: dict[tuple[int, int], float] = {}  # by source and offset
         self._timing = environment.identity.timing
         self._fragments: dict[int, bytes] = {}
         self.received_bytes = 0
@@ -99,6 +101,22 @@ class BlobSearch:
             self._clock.schedule_check(self._clock.now)  # for the caller of `fetch_blob`
             self._outbox.notify_progress()
         return request.is_waiting
+
+    def send_tunneled_requests(
+        self, tunnel: HolderTunnel, build_request: Callable[[int], BlobRequest]
+    ) -> bool:
+        """Like `send_requests`, for a failed search's silent sources that other peers reach."""
+        silent, is_waiting = self.silent_sources or NO_PEERS, False
+        missing_count = max(1, DATA_FRAGMENT_COUNT - len(self._fragments))
+        for peer, expected_count in self._iterate_sources() if silent else ():
+            if missing_count > 0 and peer in silent and tunnel.find_route(peer):
+                offset = self._buffers[peer].offset if peer in self._buffers else 0
+                time = self._tunnel_times.get((peer, offset))
+                if time is None or tunnel.has_drained(peer, time):
+                    self._tunnel_times[peer, offset] = self._clock.now
+                    tunnel.send_request(peer, build_request(offset))
+                missing_count, is_waiting = missing_count - expected_count, True
+        return is_waiting
 
     def _is_late(self, peer: int) -> bool:
         """A source that cannot read its file answers pings, and no request."""

@@ -68,6 +68,7 @@ class BlobService:
         self._history = history
         self.store = BlobStore(disk, lambda number: number < history.first_retained_round)
         self.gate = gate
+        self._tunnel = tunnel
         self._windows = TransferWindows(detector, history)
         self._writer = BlobWriter(environment, detector, history, self.store, gate, tunnel)
         self._responder = responder = BlobResponder(
@@ -168,7 +169,10 @@ class BlobService:
                 request = partial(
                     BlobRequest, self._history.height, *key, permission=demand.permission
                 )
-                active_count += demand.search.send_requests(request)
+                is_waiting, epoch = demand.search.send_requests(request), self._history.epoch
+                if epoch.ledger.released and key.round_number == epoch.round_number:
+                    is_waiting |= demand.search.send_tunneled_requests(self._tunnel, request)
+                active_count += is_waiting
 
     def _iterate_sources(self, key: ShareKey, writer: int | None) -> Iterator[Source]:
         """An earlier keeper retains its fragments, so any server may have some."""
