@@ -14,13 +14,14 @@ These errors were written for an operator who restores or deletes the file. A us
 | --- | --- |
 | the state, in Python and Java | It is copied to a `.damaged` file, and the phone begins again. Java keeps a second copy of its ticket for that, so it needs no backend. |
 | `ticket.bin` | The state has a copy; before the first visit, `peer.json` and the signed list imply one. A ticket has no checksum, so it counts as damaged if it does not decode or differs from the copy in at most 16 bytes. Any other ticket has another signature, key or network. |
+| `peer.json` | A visit with a ticket logs the error, and goes on without the file. |
 | the checkpoint of `learn visit` | A ZIP archive that fails its checksums is renamed, and training restarts from the archived labels. Any other file is refused as before, since it may be a mistyped path. `learn train` has a user, and still stops. |
 | a checkpoint's deleted task file | It is downloaded again, as a damaged one was. |
 | the Java keyboard | It begins again, and learns the later rounds. |
 
 A phone with a new state does not know its vote. The servers count only the first, but a second vector would reveal more of its text, and replace the first after an abort. So until its next receipt, a visit asks by a presence whether the open attempt has its vote, and then computes none. Two other designs were dropped. Skipping the open round could stall a small network that needs this phone. An empty first part gets a receipt only once a decision lists the vote. The report is unsigned and may miss a vote in flight, and then the old rule holds: the second vector gets the first one's receipt.
 
-A damaged key, or a damaged genesis of a Python phone, cannot be fetched again. It remains an error.
+Still open: a damaged `genesis.msgpack` ends a Python phone's visits, and `learn visit` may blame the checkpoint's network. No route of a gateway serves the genesis, and the phone has no digest of it. `test_learning_visit_votes_with_a_damaged_file_of_a_peer` is expected to fail for it. A damaged key, or the file of `--task`, is an error that names the file.
 
 ## Test
 

@@ -39,7 +39,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Simulator seed 7300092 | It exceeded its budget of aborts under partial links on a developer's tree, and passed before and after. |
 | Simulator seed 12 at cluster version 7 | It missed the limit of the phase with partial links on `a103d76e`, and passes on `c0a90feb`, perhaps only by timing. The tunnel needs version 8. |
 | A keyboard reports readiness for a task whose minimum of votes exceeds the network's. | The `task publish` of 0.3.0 can order that. Java keyboards, and those that spell, then fail. |
-| A Python checkpoint's task file is deleted, or a checkpoint, a phone's state or a Java keyboard's file is damaged. | Each visit fails until somebody restores or deletes the file. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
 | After `--target-timeout`, a new proposer begins the straggler wait anew. | `handle_progress` records no announcement below the target. |
@@ -70,5 +69,5 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Closing a round | Real aborts, the standby count and expiry in steps, by anybody but their developers |
 | Checks | The simulator's late voter meets no paused gateway |
 | Size | 1,000,000 phones after this round's fixes; large or unusual rosters; the connection limit of `--metrics-listen` |
-| Clients | By anybody but their developers: wrong clocks, expired certificates, IPv6-only phones, `[::]`, URLs with paths, and uploads over cut links. Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
+| Clients | Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
 | Alerts | `TallynetGatewayNotSigning` has no case in `alert_cases.yml`. |

@@ -16,6 +16,7 @@ from tallynet.phone.peer_database import import_peer_database
 from tallynet.phone.platform import ServerError
 from tallynet.phone.registration import REPEAT_INTERVAL_SECONDS, KeyRegistration
 from tallynet.phone.state import DamagedStateError, PhoneState, read_state, write_state
+from tallynet.protocol.genesis import Member
 from tallynet.runtime.copied_files import sync_peer_directory
 from tallynet.runtime.database import DATABASE_NAME
 from tallynet.runtime.directory import (
@@ -63,8 +64,7 @@ class PhoneDirectory:
         self._next_fetch_time = -math.inf
         self.archive = LabelArchive(path)
         self.registration: KeyRegistration | None = None
-        member = load_peer_config(path).member if is_existing_path(path / CONFIG_NAME) else None
-        self._member = member
+        self._member = member = _find_member(path)
         self.host = member.host if member else ""
         self._authorization = msgspec.msgpack.encode(member) if member and member.signature else b""
         if is_existing_path(path / TICKET_NAME):
@@ -231,6 +231,19 @@ def verify_phone_files(path: Path) -> None:
         _decode_ticket(path, parse_file(path / TICKET_NAME, bytes), key)
     if is_existing_path(path / PHONE_STATE_NAME):
         read_state(path / PHONE_STATE_NAME)
+
+
+def _find_member(directory: Path) -> Member | None:
+    """A phone with a ticket needs that file only for its source address."""
+    if not is_existing_path(directory / CONFIG_NAME):
+        return None
+    try:
+        return load_peer_config(directory).member
+    except OperatorError as error:
+        if not is_existing_path(directory / TICKET_NAME):
+            raise
+        logger.warning("%s", error)
+        return None
 
 
 def _decode_ticket(directory: Path, content: bytes, key: SigningKey) -> Ticket:
