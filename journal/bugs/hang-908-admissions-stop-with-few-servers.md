@@ -12,6 +12,6 @@
   Each change of its suspicions then sent a message to every voter, which kept the queue full. The voters adopted the suspicions, and uploaded to other delegates: the worst peer was a delegate.
   Release 0.3.0 has the same fault, with other rosters. Placement version 3 made it likelier, since more holders move the leader to a slower rank.
 - **Fix:** A holder that is too slow for its cell leads only if none is faster, and delegates its vote. A leader paces its messages to voters and its repetitions, and bounds its requests for receipts.
-  It requests no fragment because an answer is late. A voter stops probing a delegate that has had time to disperse. [The decision](../decisions/slow-leaders.md) has the trace and the numbers.
+  A voter stops probing a delegate that has had time to disperse. [The decision](../decisions/slow-leaders.md) has the trace and the numbers.
 - **Cost:** A leader that is still too slow admits votes less often. A delegate that falls silent with a backlog is replaced after its suspicion, and not after a hedge timeout.
 - **Tests:** `tests/simulation/test_slow_leader.py`. Each of its tests fails without the fix.

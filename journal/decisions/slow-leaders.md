@@ -24,11 +24,10 @@ The voters adopted its suspicions of their delegates, and most uploaded three to
 4. **A request for receipts lists at most one burst.** The holders report new fragments unlisted.
 5. **A lease is renewed up to 4 s less often** while a leader announces an overload. The renewal states its interval, so the leader waits longer.
 6. **A voter probes its delegate only until that has been heard `pull_delay` after the upload's arrival.** It used to probe until the admission, so any late pong under load dispersed the vote again.
-7. **A missing receipt counts only once three quarters of the reachable holders have answered.** See [the heal](#the-heal).
 
 ## Gains
 
-Real peers: round 1 of the bug's command, with the builds in turn on 32 otherwise idle cores. `310118ed` has parts 1 to 6. All six runs passed their checks. In the first three, the host was contended and the emulator late.
+Real peers: round 1 of the bug's command, with the builds in turn on 32 otherwise idle cores. `310118ed` has all six parts. All six runs passed their checks. In the first three, the host was contended and the emulator late.
 
 | seed, fast servers | `85cca663`: p99, s; mean and worst upload, V | `310118ed` |
 | --- | --- | --- |
@@ -75,8 +74,18 @@ The release's layout survives no such loss. With 17 slices, the return of any on
 ## The heal
 
 One traced run of `partition_heal`, with 250 peers on 8 busy cores, showed the same kind of repetition. In the 24 s after the heal of round 2, the dispersers sent 415 V of fragments that the same holder already had from them, 18 V of the worst peer's 59 V.
-A leader that took or regained its role requested all 141 fragments of each pending vote, since its receipts were old and no holder had answered yet. Part 7 took those copies to 62 V in a second run.
-That run had more restores and second uploads, and the same mean and worst upload.
+A leader that took or regained its role requested all 141 fragments of each pending vote, since its receipts were old and no holder had answered yet.
+
+**A rule against that was built, made the heal slower, and was removed**; it is `fab6798e`. A vote counted as stalled only once three quarters of the reachable holders had answered a later request for receipts.
+A second traced run had 62 V of such copies, but more restores and second uploads, and the same mean and worst upload. These are 1,000 real peers on 32 idle cores, the builds in turn. All runs passed, with a valid emulator.
+
+| round 2; seeds 12001, 12302, 12303 | without the rule (`1e4ed300`) | with it (`b5854da1`) |
+| --- | --- | --- |
+| p99 from the heal, s | 15.0, 15.7, 15.7 | 15.6, 18.2, 17.5 |
+| worst upload, V | 52, 57, 48 | 48, 53, 49 |
+| mean upload, V | 10.5, 10.6, 10.2 | 10.3, 10.5, 10.5 |
+
+The early requests probably also bring the fragments that are really missing, without a wait for a leader that lacks CPU time. **The target of 20 V is missed.**
 
 What remains in those traces:
 

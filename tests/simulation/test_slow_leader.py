@@ -5,7 +5,6 @@ from collections import Counter
 import numpy as np
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
@@ -122,18 +121,6 @@ def test_receipt_requests_list_the_pending_voters_in_turn(monkeypatch):
     assert {voter for _, _, message in requests for voter in message.voters} == set(PEERS)
     simulation.hooks.on_send.remove(hook)
     assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == len(PEERS)
-
-
-def test_late_receipts_cause_no_second_dispersal():
-    simulation, _, leader = start_thin_network()
-    handlers = simulation.nodes[leader].process.peer._attempt.handlers
-    handle_receipts, handlers[Receipts] = handlers[Receipts], lambda *_: None
-    submit_votes(simulation, PEERS)
-    simulation.scheduler.advance_time(10)
-    handlers[Receipts] = handle_receipts
-
-    assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == len(PEERS)
-    assert not simulation.count_marks()[Mark.FRAGMENT_SENT_AGAIN]
 
 
 def test_slow_leader_gives_its_vote_to_a_delegate():

@@ -315,7 +315,6 @@ class CellLeader:
             self._presence.share_view(self._find_answered_voters())
         if not self.is_leading:
             self._requested_voters = None
-            self._tracker.discard_answers()
             self._log.stop_leading()
             return
         self._lead_voting()
@@ -337,7 +336,6 @@ class CellLeader:
         proposed, is_blocked = self._log.proposed, self._log.is_blocked
         if proposed is None or is_blocked:
             self._presence.expire_views()
-            self._tracker.discard_answers()
         # Holders return one by one, and each redirection causes a restore later.
         if is_blocked or self._has_stale_suspicions():
             self._redirection_time = self._clock.now + self._timing.ping_interval_seconds

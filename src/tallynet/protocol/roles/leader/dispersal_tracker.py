@@ -33,7 +33,6 @@ class _Receipts(Struct, gc=False):  # there is one for each vote of the height
     extra_indices: dict[int, int] = field(default_factory=dict)
     progress_time: float = 0.0
     stall_count: int = 0
-    stall_time: float = -math.inf  # of the last request after a stall
     is_hedged: bool = False
     requested_bitmap: int = 0  # of the fragments that `request_returned_fragments` has asked for
 
@@ -80,7 +79,6 @@ class DispersalTracker:
         self._polled_voters: list[int] = []
         self._poll_time = -math.inf
         self._answered_bitmap = 0
-        self._answered_poll_times: dict[int, float] = {}  # by holder: of the last that it answered
         self._placements: FragmentHolders = dict(enumerate(cell.holders))
 
     def add_announcement(self, voter: int, vote_id: VoteId, announcer: int) -> None:
@@ -129,7 +127,6 @@ class DispersalTracker:
         if sender not in self._fragment_indices:
             raise RemoteProtocolError(f"peer {sender} is no holder of cell {self._cell.index}")
         self._answered_bitmap |= (bit := 1 << self._fragment_indices[sender])
-        self._answered_poll_times[sender] = self._poll_time
         if bit & self._absent_bitmap:
             self._absent_bitmap ^= bit
             self._returned_bitmap |= bit
@@ -192,7 +189,6 @@ class DispersalTracker:
         # A delegate on a slow link disperses its share of the pending votes one after the other.
         if queue_delay := self._detector.delays.find_max_delay(holders := self._cell.holders):
             queue_delay *= math.ceil(len(self.list_pending_voters(admitted)) / len(holders))
-        known_time = self._find_answered_poll_time()
         for voter, (vote_id, announcer) in self.uncommitted.items():
             if voter in admitted or self._check_vote(voter):
                 continue
@@ -205,7 +201,6 @@ class DispersalTracker:
             timeout += max(queue_delay, self._detector.delays.get_delay(announcer))
             timeout += self.poll_delay_seconds
             is_stalled = self._clock.now > receipts.progress_time + timeout
-            is_stalled &= known_time >= max(receipts.progress_time, receipts.stall_time)
             # The backoff starts again once many holders have returned or stored their fragments.
             counts = (len(self._unreachable), receipts.own_bitmap.bit_count())
             key = (voter, *(PROGRESS_STEP_COUNT * n // len(self._cell.holders) for n in counts))
@@ -226,26 +221,11 @@ class DispersalTracker:
             placements = {i: h for i, h in self._placements.items() if not skipped_bitmap >> i & 1}
             if is_stalled:
                 receipts.stall_count += 1
-                receipts.stall_time = self._clock.now
                 if receipts.stall_count % 2 == 0:
                     placements |= self._find_other_holders(receipts, placements)
             request = DispersalRequest(self._height, voter, vote_id, placements, self._unreachable)
             self._sender.send_message(Topic.FRAGMENTS, voter, announcer, request)
             self.request_time = self._clock.now
-
-    def _find_answered_poll_time(self) -> float:
-        """Return the time of the last request for receipts that most reachable holders answered.
-
-        A missing receipt shows a missing fragment only up to that time. The answers may be late.
-        """
-        holders = self._cell.rule.members - self._unreachable
-        times = sorted(self._answered_poll_times.get(holder, -math.inf) for holder in holders)
-        silent_count = max(1, MAX_SILENT_HOLDER_PERCENT * len(times) // 100)
-        return times[silent_count] if silent_count < len(times) else math.inf
-
-    def discard_answers(self) -> None:
-        """Call it while this peer cannot admit votes: another leader may get the receipts."""
-        self._answered_poll_times, self._poll_time = {}, -math.inf
 
     def record_receipt_request(self, voters: list[int]) -> None:
         self._polled_voters, self._poll_time, self._answered_bitmap = voters, self._clock.now, 0
