@@ -328,6 +328,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [durability-32: one crashed holder kept the tunnel from asking the other](bugs/durability-32-stopped-holder-hides-another.md)
 - [durability-33: the status was null for 4 s while a vote had too few holders](bugs/durability-33-null-status-while-a-fragment-is-late.md)
 - [durability-34: a holder was given up when its intermediary failed](bugs/durability-34-expired-route-is-not-searched-again.md)
+- [The test for memory leaks failed now and then](bugs/flaky-leak-test-counts-the-roles.md)
 - [gateway-1: disk replacements dropped the vote ids of expired phones](bugs/gateway-1-ids-of-expired-phones.md)
 - [gateway-2: joins after a rollback let a second result become final](bugs/gateway-2-joins-after-a-rollback.md)
 - [gateway-3: an inquiry denied a vector that was counted](bugs/gateway-3-inquiry-denies-a-counted-vector.md)

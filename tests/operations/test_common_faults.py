@@ -236,7 +236,8 @@ def test_peers_whose_clocks_differ_by_years_are_accepted(prepare_network):
 
 
 def test_rounds_leak_no_memory_and_no_file_descriptors(prepare_network):
-    warm_up_rounds, measured_rounds = range(1, 61), range(61, 361)
+    """The limit is a block a round. A peer's current roles change its count by up to 500 blocks."""
+    warm_up_rounds, measured_rounds = range(1, 61), range(61, 961)
     _, peers = prepare_network(3, quorum_percent=100, retained_round_count=2)
     start_instrumented_peers(peers, lambda _: "install_usage_report()")
     samples = []
