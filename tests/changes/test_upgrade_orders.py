@@ -133,7 +133,7 @@ def test_signed_reads_wait_for_the_deferred_upgrade_that_they_need():
 
 
 def test_upgrade_that_allows_unreachable_peers_overtakes_a_deferred_one():
-    """retest-23."""
+    """retest-23 and retest-42."""
     members = [build_member(index, accepts_inbound=index < 20) for index in PEERS]
     simulation = start_network(members, PROMPT_CHANGES, cluster_version=VERSION_8 - 1)
     record_order(simulation, cluster_version=VERSION_8)
@@ -148,6 +148,7 @@ def test_upgrade_that_allows_unreachable_peers_overtakes_a_deferred_one():
     for _ in range(2):
         run_round(simulation, PEERS[:39])
     assert simulation.chain.epoch.settings.requires_signed_reads
+    assert simulation.chain.keyring.settings.orders[0].reason == "cluster_version is 8; expected 9"
 
 
 def test_deferred_order_applies_once_the_peer_has_returned(simulation):

@@ -9,6 +9,7 @@ from tests.simulation.support import (
     admit_votes,
     cut_links,
     get_status,
+    run_round,
     start_peers,
 )
 
@@ -108,3 +109,24 @@ def test_proposer_without_a_report_waits_for_the_phone_of_a_silent_gateway(
     admit_votes(simulation, servers)
 
     assert_vote_counts(simulation, voter, timeout_seconds - 2)
+
+
+def test_gateway_that_the_proposer_has_never_heard_delays_no_later_round():
+    """retest-33."""
+    simulation, voter = start_with_late_voter(
+        "phone", straggler_timeout_seconds=5, expire_after_rounds=0
+    )
+    status, servers = get_status(simulation, 0), range(voter)
+    gateway = min(set(servers) - {status.proposer, status.cell_leader})
+    simulation.stop_peers([voter, *servers])
+    cut_links(simulation, [status.proposer], [gateway])
+    start_peers(simulation, servers)
+    for _ in range(3):
+        run_round(simulation, servers)
+        simulation.scheduler.advance_time(40)
+    start_time = simulation.scheduler.now
+
+    run_round(simulation, servers)
+
+    assert get_status(simulation, 0).proposer == status.proposer
+    assert simulation.scheduler.now - start_time < 20

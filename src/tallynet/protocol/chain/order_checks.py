@@ -77,7 +77,8 @@ def judge_orders(
         try:
             if order.sequence in task_sequences[:-1]:
                 raise OrderRefusedError(f"order {task_sequences[-1]} has replaced its task")
-            if outdated_peers and (version := order.changes.get("cluster_version")):
+            version = order.changes.get("cluster_version")
+            if outdated_peers and version == settings.cluster_version + 1:
                 raise OrderRefusedError(describe_outdated_peers(outdated_peers, version))
             changed = _apply_order(settings, order.changes, keyring, registry, decision)
             _check_task_minimum(keyring, settings, changed, [settings])

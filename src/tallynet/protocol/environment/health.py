@@ -98,6 +98,7 @@ class PeerHealth:
     return_time: float = -math.inf  # when a message last ended a suspicion
     failure_time: float = -math.inf  # when a failed connection last confirmed a suspicion
     disconnection: Disconnection | None = None
+    first_suspicion_time: float = math.inf
     reset_times: tuple[float, ...] = (-math.inf,) * 3  # of the last disconnections by a failure
     ping_time: float = -math.inf  # of the last one that this peer has sent it
     sample_time: float | None = None  # of the request whose reply is a round-trip sample
@@ -158,6 +159,7 @@ class HealthTable:
         if was_suspected:
             record.return_time = now
             return True
+        record.first_suspicion_time = min(record.first_suspicion_time, now)
         record.sample_time, last = None, record.disconnection
         if record.heard_time > -math.inf and (last is None or record.heard_time >= last.time):
             is_timeout = event not in (HealthEvent.RESET, HealthEvent.REFUSAL)

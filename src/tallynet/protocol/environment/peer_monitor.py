@@ -177,6 +177,9 @@ class PeerMonitor:
         """Return how `peer` was last lost. Suspicions without a message between them count once."""
         return self._table.get_record(peer).disconnection
 
+    def get_first_suspicion_time(self, peer: int) -> float:
+        return self._table.get_record(peer).first_suspicion_time
+
     def watch_peer(
         self, peer: int, wait_start: float = math.inf, is_optional: bool = False
     ) -> bool:

@@ -125,7 +125,8 @@ class RunningPhoneReports:
         """A new proposer may not have tried to reach `gateway` since it last heard it, if ever."""
         if (loss := self._detector.get_disconnection(gateway)) is not None:
             return loss.time
-        return -math.inf if gateway in self._absent else self._start_time
+        suspicion_time = min(self._start_time, self._detector.get_first_suspicion_time(gateway))
+        return -math.inf if gateway in self._absent else suspicion_time
 
     def _compute_expiry(self, gateway: int, report_time: float) -> float:
         """A gateway can grant a lease, and exit just before it would repeat its report.
