@@ -3,8 +3,10 @@
 import pytest
 
 from tallynet.phone.state import VoteRecord
-from tallynet.protocol.interface import VoteState
+from tallynet.protocol.interface import VoteResult, VoteState
+from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.simulation.scenario import build_member
+from tallynet.simulation.violation import ViolationError
 from tests.simulation.repeated_votes import FIRST, SECOND
 from tests.simulation.support import (
     PROBE_COUNT,
@@ -78,6 +80,17 @@ def test_acknowledgement_of_an_aborted_attempt_never_becomes_round_closed(is_wip
     expected = VoteState.UNKNOWN if is_wiped else VoteState.ACKNOWLEDGED
     assert wait_for_answer(simulation, voter, FIRST) is expected
     assert poll_vote(simulation, voter, FIRST, round_number=2) is VoteState.ROUND_CLOSED
+
+
+def test_vote_unknown_after_an_abort_without_a_disk_loss_is_a_violation(monkeypatch):
+    simulation, voter = start_with_acknowledged_vote()
+    finish_round_without_vote(simulation, voter)
+    run_round(simulation, list_running_peers(simulation))
+    start_peers(simulation, [voter])
+    monkeypatch.setattr(ListedVote, "check_final_vote", lambda *_: VoteResult(VoteState.UNKNOWN))
+
+    with pytest.raises(ViolationError, match="refusal"):
+        wait_for_answer(simulation, voter, SECOND)
 
 
 def test_refusal_after_a_lost_disk_outlives_the_loss_of_the_admitted_vector():

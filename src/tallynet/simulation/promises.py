@@ -184,9 +184,11 @@ class PromiseChecker:
             loss_count = None if known is None else known.acknowledged_disk_loss_count
             is_forgotten = loss_count is None or process.node.disk_loss_count > loss_count
             final_round = self.rounds[round_number]
-            return is_forgotten and (
-                peer in final_round.counted or final_round.decision.attempt > 1
+            # Only a lost disk can hide an admission of an aborted attempt.
+            may_lack_admission = (
+                final_round.decision.attempt > 1 and process.node.disk_loss_count > 0
             )
+            return is_forgotten and (peer in final_round.counted or may_lack_admission)
         if state is not VoteState.ROUND_CLOSED and not any(
             voter == peer and other_id != vote_id for voter, other_id in submissions
         ):
