@@ -73,12 +73,14 @@ class JavaPhone:
         process.stdin.write(f"{result}\n".encode())
 
     async def _handle_call(self, call: str, values: list) -> str:
+        """The JVM begins a visit after the results of `ticket` and `outcome`."""
         fleet = self._fleet
         match call, *values:
             case "ticket", key:
                 self._ticket = self._ticket or await self._issue_ticket(base64.b64decode(key).hex())
                 self._voter = read_ticket_voter(self._ticket)
                 self.has_ticket.set()
+                self._record_call("visit", self._voted_round)
                 return base64.b64encode(self._ticket).decode()
             case "vote", number, task if fleet.may_vote(number, self._voter):
                 vote = Task(*task).generate_vote(number, self._voter, SCHEDULED)
@@ -103,6 +105,7 @@ class JavaPhone:
                     fleet.add_acknowledgement(self._voted_round, self._voter)
                 mean_seconds = fleet.scenario.visit_interval_seconds
                 await asyncio.sleep(self._random.uniform(0, 2 * mean_seconds))
+                self._record_call("visit", self._voted_round)
         return ""
 
     def _record_call(self, call: str, round_number: int, **fields: object) -> None:

@@ -10,6 +10,7 @@ import pytest
 
 from benchmarks.fault_check.chain import DECISION_FIELDS
 from benchmarks.fault_check.checks.inclusion import list_timely_votes
+from benchmarks.fault_check.checks.phones import check_confirmations
 from benchmarks.fault_check.clocks import DAY_SECONDS, LIBRARY, Clock, remove_offset
 from benchmarks.fault_check.history import load_history
 from benchmarks.fault_check.mutations import MUTATIONS, find_violated_rules
@@ -119,6 +120,34 @@ def test_link_fault_exempts_only_its_own_voter_and_those_that_it_leads(subject, 
         FaultInterval(kind, {"voter": vote.peer, "leader": 0, "other": 1}[subject], 0)
     ]
     assert (vote not in list_timely_votes(history)) == is_exempt
+
+
+@pytest.mark.parametrize(
+    ("start_offset", "end_offset", "is_registered", "is_counted"),
+    [
+        (-1, 2, True, True),
+        (0.5, 0.6, True, True),
+        (-2, -1, True, False),
+        (2, 3, True, False),
+        (-1, 2, False, False),
+    ],
+)
+def test_java_phone_confirms_only_if_registered_and_in_a_visit(
+    start_offset, end_offset, is_registered, is_counted
+):
+    history = load_history(HISTORY)
+    number, final = max(history.chain.finals.items())
+    history.first_use_times = {number: final.proposed_time + 1}
+    history.events["phone"] = []
+    history.events["java"] = [
+        {"call": call, "voter": voter + 99_999 * (not is_registered), "time": time}
+        for voter in final.registered
+        for call, time in [
+            ("visit", final.proposed_time + start_offset),
+            ("outcome", final.proposed_time + end_offset),
+        ]
+    ]
+    assert (not list(check_confirmations(history))) == is_counted
 
 
 def test_emulator_blocks_one_direction_of_a_pair_and_loses_packets():

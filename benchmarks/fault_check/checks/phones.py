@@ -129,8 +129,19 @@ def check_participations(history: FleetHistory) -> Violations:
                 yield "participation_is_wrong", f"{event}; expected {expected}, {vote_id}"
 
 
+def find_java_visitors(history: FleetHistory, start_time: float, end_time: float) -> set[int]:
+    """Return the Java phones with a visit in the interval. A killed one lasts until an outcome."""
+    is_visiting: dict[int, bool] = {}
+    for event in history.events["java"]:
+        if event["call"] == "visit" and event["time"] <= end_time:
+            is_visiting[event["voter"]] = True
+        elif event["call"] == "outcome" and event["time"] < start_time:
+            is_visiting[event["voter"]] = False
+    return {voter for voter, has_visit in is_visiting.items() if has_visit}
+
+
 def check_confirmations(history: FleetHistory) -> Violations:
-    """Every process and JVM is assumed to have confirmed; the other phones must supply the rest."""
+    """Every process and visiting JVM is assumed to confirm; other phones must supply the rest."""
     requests: dict[int, list[Event]] = defaultdict(list)
     for event in history.select_phone_requests("confirmation"):
         if not 400 <= event["status"] < 500:
@@ -141,9 +152,10 @@ def check_confirmations(history: FleetHistory) -> Violations:
         count = len(final.registered - final.removed)
         acceptor_count = len(final.acceptors - final.removed)
         required = min(count // 2 + 1 + acceptor_count // 2, compute_quorum(count))
-        peers = {peer for peer in final.registered | final.joined if peer < history.run.peer_count}
+        registered = final.registered | final.joined
+        peers = {peer for peer in registered if peer < history.run.peer_count}
         peers |= {event["voter"] for event in requests[number] if event["request_time"] <= time}
-        peers |= {event["voter"] for event in history.events["java"] if event["time"] <= time}
+        peers |= registered & find_java_visitors(history, final.proposed_time, time)
         if len(peers) < required:
             yield "final_before_confirmations", f"round {number}: {len(peers)} of {required}"
 
