@@ -102,10 +102,13 @@ Not read again: the ports of the keyboard's held-out tests, and the external che
 
 A second reader, a model, read each change of an existing test or checker. It had written none of them, and judged by reading.
 
-| rejected: the old check was wrong, but the new one allows too much | why | proposed correction |
+| rejected: the old check was wrong, but the new one allows too much | why | correction |
 | --- | --- | --- |
-| The simulator accepts `vote_unknown` after any abort (71fd9bed). | The guarantees allow that only after a lost disk. The check also accepts it from a peer that never lost one, if the vector was never acknowledged. | Require a disk loss for that case. |
-| `final_before_confirmations` counts the Java phones. | Each counts for every later round from its first call on, even if it is unregistered or has not visited since. So the fleets that have them miss a shortfall of two more confirmations. | Count only a registered phone with a visit between the proposal and the first use. |
+| The simulator accepts `vote_unknown` after any abort (71fd9bed). | The guarantees allow that only after a lost disk. The check also accepts it from a peer that never lost one, if the vector was never acknowledged. | That case requires a disk loss. `test_repeated_refusal.py` has a wrong answer that only the corrected check rejects. |
+| `final_before_confirmations` counts the Java phones. | Each counts for every later round from its first call on, even if it is unregistered or has not visited since. So the fleets that have them miss a shortfall of two more confirmations. | Only a registered phone with a visit between the proposal and the first use counts. The history now has the start of each visit; a killed visit lasts until the phone's next outcome. |
+
+Another model, which had written none of the product, made both corrections; no further model has read them. With the first, the tests of repeated votes pass, and none of 150 new seeds (from 9,300,000 on) violates safety.
+Seed 9300074 misses the limit for progress under partial links. The stored history has no starts of visits, so its Java phones count for no round, and it still passes.
 
 | accepted | reason |
 | --- | --- |
@@ -119,4 +122,4 @@ A second reader, a model, read each change of an existing test or checker. It ha
 | `collect_attendances`; hang-613 and operator-9 | An answer may now be "unknown", but never incomplete. What remains of each bug is still an expected failure. |
 | The other former expected failures; the rule of inclusion; `budgets.py`; `test_split_servers.py`, `test_split_cells.py`, `test_outages.py`, `test_pacing.py`, `test_rounds.py`, `test_addresses.py`, `test_inquiries.py` | As strict or stricter. The remaining changes are set-up. |
 
-No new line of the guarantees weakens a promise. "Three exceptions" for a repeated vote leaves out a fourth, which the section's last paragraph keeps: `round_closed` after the voter's disk loss.
+No new line of the guarantees weakens a promise. The list of exceptions for a repeated vote left out a fourth, which the section's last paragraph had: `round_closed` after the voter's disk loss. It now has all four.
