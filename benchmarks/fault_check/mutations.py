@@ -205,6 +205,9 @@ MUTATIONS: dict[str, Callable[[FleetHistory], object]] = {
     "invalid_log_line": lambda h: h.events["log_error"].append({}),
     "phone_answer_invalid": lambda h: add_request(h, "FINL", {}, invalid_answer=""),
     "phone_error_undocumented": lambda h: add_phone_error(h, 410, "labels_lost"),
+    "read_of_known_phone_refused": lambda h: add_request(
+        h, "FINL", {}, route="state", status=403, code="not_registered", voter=UNKNOWN_PEER
+    ),
     "revoked_without_removal": lambda h: add_phone_error(h, 403, "revoked"),
     "phone_task_misjudged": lambda h: add_phone_error(h, 409, "wrong_task"),
     "phone_vote_wrongly_closed": lambda h: add_request(h, "RCPT", {}, code="round_closed"),

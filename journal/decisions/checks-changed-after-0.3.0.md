@@ -106,8 +106,9 @@ A second reader, a model, read each change of an existing test or checker. It ha
 | --- | --- | --- |
 | The simulator accepts `vote_unknown` after any abort (71fd9bed). | The guarantees allow that only after a lost disk. The check also accepts it from a peer that never lost one, if the vector was never acknowledged. | That case requires a disk loss. `test_repeated_refusal.py` has a wrong answer that only the corrected check rejects. |
 | `final_before_confirmations` counts the Java phones. | Each counts for every later round from its first call on, even if it is unregistered or has not visited since. So the fleets that have them miss a shortfall of two more confirmations. | Only a registered phone with a visit between the proposal and the first use counts. The history now has the start of each visit; a killed visit lasts until the phone's next outcome. |
+| The fault check accepts `not_registered` for any read (c139b99f; a later reader). | The voter protocol promises the state to expired phones and to those with a ticket. | `read_of_known_phone_refused` allows it only for an imported phone, from a process that has not served it yet. |
 
-Another model, which had written none of the product, made both corrections; no further model has read them. With the first, the tests of repeated votes pass, and none of 150 new seeds (from 9,300,000 on) violates safety.
+Another model, which had written none of the product, made the corrections; no further model has read them. With the first, the tests of repeated votes pass, and none of 150 new seeds (from 9,300,000 on) violates safety.
 Seed 9300074 misses the limit for progress under partial links. The stored history has no starts of visits, so its Java phones count for no round, and it still passes.
 
 | accepted | reason |

@@ -10,10 +10,11 @@ import pytest
 
 from benchmarks.fault_check.chain import DECISION_FIELDS
 from benchmarks.fault_check.checks.inclusion import list_timely_votes
-from benchmarks.fault_check.checks.phones import check_confirmations
+from benchmarks.fault_check.checks.phones import check_confirmations, check_refused_reads
 from benchmarks.fault_check.clocks import DAY_SECONDS, LIBRARY, Clock, remove_offset
 from benchmarks.fault_check.history import load_history
 from benchmarks.fault_check.mutations import MUTATIONS, find_violated_rules
+from benchmarks.harness.emulator import format_host
 from benchmarks.harness.history import FaultInterval
 from tallynet.protocol.records.decision import Decision
 from tests.operations.namespaces import can_create_namespaces
@@ -148,6 +149,21 @@ def test_java_phone_confirms_only_if_registered_and_in_a_visit(
         ]
     ]
     assert (not list(check_confirmations(history))) == is_counted
+
+
+@pytest.mark.parametrize(
+    ("first_server", "restarted_server", "is_valid"), [(0, 0, True), (0, 1, False), (1, 1, True)]
+)
+def test_imported_phone_is_unknown_only_to_a_process_that_has_not_served_it(
+    first_server, restarted_server, is_valid
+):
+    history = load_history(HISTORY)
+    read = {"route": "state", "voter": history.events["import"][0]["voters"][0]}
+    served = {"url": f"https://{format_host(first_server)}:7000", "status": 200, "request_time": 1}
+    refused = {"url": f"https://{format_host(0)}:7000", "status": 403, "code": "not_registered"}
+    history.events["phone"] = [read | served, read | refused | {"time": 4}]
+    history.faults = [FaultInterval("down", restarted_server, 2, 3)]
+    assert (not list(check_refused_reads(history))) == is_valid
 
 
 def test_emulator_blocks_one_direction_of_a_pair_and_loses_packets():

@@ -2,15 +2,17 @@
 
 import math
 from collections import defaultdict
+from urllib.parse import urlsplit
 
 from benchmarks.fault_check.history import FleetHistory
 from benchmarks.harness.checks.safety import Violations
+from benchmarks.harness.emulator import format_host
 from benchmarks.harness.history import NO_REPLY, Event
 from benchmarks.harness.workload import compute_quorum
 
 ZERO_ID = bytes(20).hex()
 _COMMON_ERRORS = {(429, "rate_limited"), (503, "overloaded"), (503, "unavailable")}
-# Reads are signed too, and a server that lags does not know an imported phone, which has no ticket.
+# Reads are signed too. `check_refused_reads` limits `not_registered`.
 _READ_ERRORS = {*_COMMON_ERRORS, (403, "revoked"), (403, "not_registered")}
 _SIGNED_ERRORS = {*_READ_ERRORS, (408, "timeout")}
 # What a valid request may get while no fault exceeds the bounds.
@@ -41,6 +43,28 @@ def check_answers(history: FleetHistory) -> Violations:
                 yield "phone_error_undocumented", str(event)
         if code == "revoked" and event["time"] < removal_times.get(event["voter"], math.inf):
             yield "revoked_without_removal", str(event)
+
+
+def check_refused_reads(history: FleetHistory) -> Violations:
+    """Only an imported phone lacks a ticket, and a process that has served it knows its key."""
+    imported = {voter for event in history.events["import"] for voter in event["voters"]}
+    served_times: dict[tuple[int, str], float] = {}  # by voter and URL
+    for event in history.events["phone"]:
+        key = event["voter"], event["url"]
+        if event["route"] not in ("state", "task"):
+            continue
+        if event["status"] == 200:
+            served_times[key] = event["request_time"]
+        elif event.get("code") == "not_registered":
+            may_lag = key not in served_times or any(
+                fault.kind == "down"
+                and format_host(fault.peer) == urlsplit(event["url"]).hostname
+                and fault.begin_time <= event["time"]
+                and fault.end_time >= served_times[key]
+                for fault in history.faults
+            )
+            if not (event["voter"] in imported and may_lag):
+                yield "read_of_known_phone_refused", str(event)
 
 
 def check_results(history: FleetHistory) -> Violations:
@@ -169,6 +193,7 @@ def check_overload(history: FleetHistory) -> Violations:
 CHECKS = (
     check_overload,
     check_answers,
+    check_refused_reads,
     check_results,
     check_receipts,
     check_refused_votes,
