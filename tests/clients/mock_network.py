@@ -209,9 +209,12 @@ class MockNetwork:
         return Body(signed=sign_certificate(s.Participation(NETWORK_ID, len(self.lists), *fields)))
 
     def _answer_presence(self, request):
-        assert s.Presence.decode_record(request.body.signed.statement).voter == VOTER
+        """Only a nonce makes a gateway ask the others, so without one it may lack the vote."""
+        presence = s.Presence.decode_record(request.body.signed.statement)
         number = len(self.results) + 1
-        return Body(admission=Admission(number, self.attempt) if number in self.votes else None)
+        is_known = number in self.votes and presence.nonce != s.NO_DIGEST
+        status = Status(self.last_final_round, len(self.results), self.attempt, TASK)
+        return Body(status=status, admission=Admission(number, self.attempt) if is_known else None)
 
     def _answer_vote(self, request):
         vote, transfer = s.Vote.decode_record(request.body.signed.statement), request.body.transfer

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from tallynet.phone import Application, Phone
+from tallynet.phone import Application, FinalLabels, Phone
+from tallynet.phone.label_archive import LabelArchive
 from tallynet.voter_protocol.statements import Ticket
 from tests.clients.java import require_programs, run_program
 from tests.clients.mock_network import NETWORK_ID, TASK, VOTER, build_error, generate_vector
@@ -81,10 +82,70 @@ def test_each_flipped_bit_of_a_ticket_is_repaired_or_harmless(network, tmp_path)
     ticket, path = reissue_ticket(phone.directory), phone.directory / "ticket.bin"
     phone.run_visit()
 
-    for offset in range(len(ticket) - len(b"new")):
+    authorization_offset = len(ticket) - len(b"new") - 2
+    for offset in range(len(ticket)):
+        path.write_bytes(ticket)
         flip_bit(path, offset)
         assert phone.run_visit() == ["NOT_VOTED"]
-        assert path.read_bytes() == ticket
+        assert path.read_bytes() == ticket or offset >= authorization_offset
+
+
+@pytest.mark.parametrize("is_registered", [False, True])
+def test_copy_of_a_damaged_ticket_does_not_replace_a_correct_one(network, tmp_path, is_registered):
+    """retest-31."""
+    network.enroll_phone(phone := PythonPhone(tmp_path / "phone", TASK))
+    ticket, path = reissue_ticket(phone.directory), phone.directory / "ticket.bin"
+    flip_bit(path, -1)
+    network.decide_round(1, is_final=True)
+    if not is_registered:
+        network.intercept_answers("enrollment", lambda *_: build_error(403, "invalid_ticket"), 2)
+    phone.run_visit()
+    path.write_bytes(ticket)
+
+    assert phone.run_visit() == ["NOT_VOTED"]
+    assert path.read_bytes() == ticket
+
+
+def test_phone_with_a_damaged_state_sends_no_vector_to_a_round_that_has_just_ended(network, phone):
+    def decide_round(_, build_answer):
+        network.decide_round(1, is_final=False)
+        return build_answer()
+
+    phone.set_vote(1, generate_vector(50))
+    phone.run_visit()
+    flip_bit(phone.state_path, 72)
+    network.requests.clear()
+    network.intercept_answers("presence", decide_round)
+
+    assert phone.run_visit()[-1] == "CONFIRMED"
+    assert not network.list_requests("vote")
+
+
+def test_phone_with_a_damaged_state_discards_the_rounds_that_its_shipped_list_replaces(
+    network, phone
+):
+    """retest-34."""
+    for round_number in (1, 2):
+        network.decide_round(round_number, is_final=True)
+    phone.run_visit()
+    network.decide_round(1, is_final=True)
+    network.issue_list(1_000, first_replaced_round=2)
+    network.issue_list(2_000)
+    (phone.directory / "server_list.bin").write_bytes(network.lists[-1].encode_record())
+    flip_bit(phone.state_path, 72)
+
+    assert phone.run_visit() == ["discard 2", "labels 1 7", "NOT_VOTED"]
+    assert phone.run_visit() == ["NOT_VOTED"]
+
+
+def test_label_archive_keeps_every_round_if_its_configuration_is_damaged(tmp_path):
+    """retest-35."""
+    (tmp_path / "peer.json").write_text("damaged")
+    archive = LabelArchive(tmp_path)
+
+    archive.accept_labels(FinalLabels(1, generate_vector(1), None, "hash", 3, 5))
+
+    assert archive.find_last_round() == 1
 
 
 def test_ticket_of_another_voter_is_not_replaced(network, tmp_path):

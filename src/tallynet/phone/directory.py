@@ -156,7 +156,11 @@ class PhoneDirectory:
     def _load_ticket(self, state: PhoneState | None) -> tuple[bytes, Ticket]:
         """Return the ticket of the file, or a copy if that is damaged."""
         content = parse_file(self.path / TICKET_NAME, bytes)
-        copy = state.ticket if state and state.ticket else self._rebuild_ticket(content)
+        if state and state.is_registered and state.ticket:
+            # The servers have accepted that identity, but perhaps not with that `authorization`.
+            copy = b"" if _has_same_identity(content, state.ticket) else state.ticket
+        else:
+            copy = self._rebuild_ticket(content)
         if copy and _is_damaged_ticket(content, copy):
             content = copy
         return content, _decode_ticket(self.path, content, self._key)
@@ -255,6 +259,13 @@ def _decode_ticket(directory: Path, content: bytes, key: SigningKey) -> Ticket:
     if ticket.public_key != key.public_key:
         raise OperatorError(f"{path} is for another key than {KEY_NAME}")
     return ticket
+
+
+def _has_same_identity(*encoded_tickets: bytes) -> bool:
+    with contextlib.suppress(FormatError):
+        tickets = map(Ticket.decode_record, encoded_tickets)
+        return len({(item.network_id, item.voter, item.public_key) for item in tickets}) == 1
+    return False
 
 
 def _is_damaged_ticket(content: bytes, copy: bytes) -> bool:

@@ -1,5 +1,6 @@
 """An application that keeps the labels of each final round in a file."""
 
+import contextlib
 import functools
 import hashlib
 import io
@@ -85,9 +86,10 @@ class LabelArchive(LabelStore):
 
     @functools.cached_property
     def _retained_count(self) -> int | None:
-        if not is_existing_path(self._config_path):
-            return None
-        return load_peer_config(self._config_path.parent).retained_label_rounds
+        """Without a readable `peer.json`, it keeps every round."""
+        with contextlib.suppress(OperatorError):
+            return load_peer_config(self._config_path.parent).retained_label_rounds
+        return None
 
     def _list_rounds(self) -> list[int]:
         """`Path.glob` would take an I/O error for an empty directory."""

@@ -51,6 +51,7 @@ class Visit:
         self._downloads = downloads if session.application.accepts_task_files else None
 
     async def run_steps(self) -> Outcome:
+        self._discard_replaced_rounds()
         if self._downloads:
             self._downloads.delete_oversized_downloads()
         held = self._state.final_result
@@ -59,6 +60,18 @@ class Visit:
         if outcome := await self._session.try_servers(self._visit_server):
             return outcome
         return Outcome.FORKED if self._state.contradiction else Outcome.TIMED_OUT
+
+    def _discard_replaced_rounds(self) -> None:
+        """A damaged state's successor has the shipped list, which may follow a recovery."""
+        state, held = self._state, self._state.server_list
+        has_progress = state.generation or state.last_final_round or state.decided_result
+        if not state.may_have_voted or has_progress or state.vote:
+            return
+        rounds = [item.first_round for item in held.lineage.replacements] if held.lineage else []
+        if first_round := min(filter(None, (held.first_replaced_round, *rounds)), default=0):
+            self._session.application.discard_rounds(first_round)
+            state.discard_rounds(first_round)
+            self._session.save_state()
 
     async def _visit_server(self, url: str) -> Outcome:
         state = self._state

@@ -35,13 +35,15 @@ async def check_vector_sent(session: Session, url: str, round_number: int, diges
 
 
 async def check_vote_admitted(session: Session, url: str, attempt: int) -> bool:
-    """Return whether the server reports a vote of this phone in `attempt` of the open round."""
+    """Return whether a quorum knows a vote of this phone in `attempt` of the open round."""
     state = session.state
-    presence = Presence(
-        state.server_list.network_id, state.voter, state.last_final_round, NO_DIGEST
-    )
+    nonce = session.platform.random.randbytes(len(NO_DIGEST))  # it makes the server ask the others
+    presence = Presence(state.server_list.network_id, state.voter, state.last_final_round, nonce)
     request = Body(signed=session.sign_statement(presence))
-    report = (await session.send_request(url, "presence", request))[1].admission
+    _, answer = await session.send_request(url, "presence", request)
+    if require_section(answer.status, "status").last_decided_round != state.last_final_round:
+        raise ServerError("stale", f"round {state.last_final_round + 1} is not open there")
+    report = answer.admission
     position = (state.last_final_round + 1, attempt)
     return report is not None and (report.round_number, report.attempt) >= position
 

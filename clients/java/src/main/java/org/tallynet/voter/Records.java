@@ -30,12 +30,11 @@ final class Records {
                 .toBytes();
     }
 
-    /** Its nonce is zero. */
-    static byte[] encodePresence(byte[] networkId, int voter, int votedRound) {
+    static byte[] encodePresence(byte[] networkId, int voter, int votedRound, byte[] nonce) {
         return RecordWriter.beginStatement("TLY1PRES", networkId)
                 .writeInteger(voter)
                 .writeInteger(votedRound)
-                .writeBytes(new byte[RecordReader.DIGEST_SIZE])
+                .writeBytes(nonce)
                 .toBytes();
     }
 

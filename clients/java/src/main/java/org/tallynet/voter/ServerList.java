@@ -138,6 +138,12 @@ final class ServerList {
         return unshared.stream().map(Map.Entry::getValue).reduce(firstRound, Math::min);
     }
 
+    /** Returns the first round that this list or a predecessor replaces, or Integer.MAX_VALUE. */
+    int findFirstReplacedRound() {
+        int firstRound = firstReplacedRound > 0 ? firstReplacedRound : Integer.MAX_VALUE;
+        return replacements.stream().map(Map.Entry::getValue).reduce(firstRound, Math::min);
+    }
+
     private ServerList verifySignature(Signed signed) throws FormatException {
         ServerList next = new ServerList(signed.statement);
         require(Arrays.equals(next.networkId, networkId), "the server list has another network_id");

@@ -44,6 +44,13 @@ final class Visit {
     }
 
     Outcome runSteps() throws IOException {
+        // A damaged state's successor has the shipped list, which may follow a recovery.
+        int firstRound = state.serverList.findFirstReplacedRound();
+        boolean isEmpty =
+                state.lastFinalRound == 0 && state.decidedResult == null && state.votePayload == null;
+        if (state.mayHaveVoted && isEmpty && firstRound < Integer.MAX_VALUE) {
+            application.discardRounds(firstRound);
+        }
         tasks.deleteOversizedDownloads();
         if (state.hasUndeliveredLabels && !tasks.isMissing(state.finalResult.statement.task)) {
             deliverLabels();

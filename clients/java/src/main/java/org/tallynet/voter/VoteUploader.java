@@ -3,6 +3,7 @@ package org.tallynet.voter;
 import static org.tallynet.voter.FormatException.require;
 
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import org.tallynet.voter.Gateways.RoundsReplaced;
 import org.tallynet.voter.Records.Receipt;
@@ -62,14 +63,21 @@ final class VoteUploader {
         sendPayload(server, signed, attempt, 0, state.votePayload, isRetry);
     }
 
-    /** Returns whether the server reports a vote of this phone in that attempt of the round. */
+    /** Returns whether a quorum knows a vote of this phone in that attempt of the round. */
     boolean checkVoteAdmitted(Server server, int attempt)
             throws IOException, ServerFailure, RoundsReplaced {
-        byte[] statement =
-                Records.encodePresence(state.serverList.networkId, voter, state.lastFinalRound);
+        byte[] nonce = new byte[RecordReader.DIGEST_SIZE]; // it makes the server ask the others
+        new SecureRandom().nextBytes(nonce);
+        byte[] networkId = state.serverList.networkId;
+        byte[] statement = Records.encodePresence(networkId, voter, state.lastFinalRound, nonce);
         byte[] signed = Signed.signStatement(statement, voter, key);
         byte[] request = new RecordWriter().writeSection(Body.SIGNED, signed).toBytes();
         Body answer = gateways.sendRequest(server, "presence", "", request).body;
+        Records.Status status = new Records.Status(answer.getSection(Body.STATUS));
+        if (status.lastDecidedRound != state.lastFinalRound) {
+            throw new ServerFailure(
+                    "stale", "round " + (state.lastFinalRound + 1) + " is not open there");
+        }
         if (!answer.hasSection(Body.ADMISSION)) {
             return false;
         }
