@@ -8,6 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Callable
 
+from tallynet.consensus.messages import NO_BALLOT
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.current_keepers import are_receipts_reliable
 from tallynet.protocol.chain.history import History
@@ -37,6 +38,7 @@ class FoldDriver:
         self._clock = environment.clock
         self._index = environment.identity.index
         self._timing = environment.identity.timing
+        self._incumbents = environment.incumbents
         self._history = history
         self._height_states = height_states
         self._blobs = blobs
@@ -142,9 +144,12 @@ class FoldDriver:
         return self._is_started
 
     def _find_start_time(self) -> float:
+        """An elected proposer does not wait for the earlier candidates, which follow it."""
         if self._start_time is None:
             self._start_time = self._plan_height()
-        return self._start_time
+        ballot = self._incumbents.get_ballot(self._history.height, None)
+        is_elected = ballot != NO_BALLOT and ballot.peer == self._index
+        return self._height_time if is_elected and self._unstored_rounds else self._start_time
 
     def _plan_height(self) -> float:
         """Return when this peer begins with the final rounds, if no other has recorded them."""
