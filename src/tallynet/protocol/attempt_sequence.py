@@ -165,6 +165,8 @@ class AttemptSequence:
         if self.deciding_attempt is not None:
             self.deciding_attempt.decision_path.announce_decision(decisions[0].compute_hash())
         self._chosen_chunks = None if ended is None else ended.relay.export_chunks()
+        if ended is not None and isinstance(decisions[0].outcome, Final):
+            ended.relay.record_label_transfer()
         self._store_proposed_labels(decisions[0])
         self._labelless = None
         self._height_states.end_height(decisions[0])

@@ -21,7 +21,7 @@ from tallynet.protocol.messages.monitoring import (
     Heartbeat,
     HeartbeatReply,
 )
-from tallynet.protocol.messages.relay import ChunkRequest
+from tallynet.protocol.messages.relay import ChunkRequest, RelayChunk
 from tallynet.protocol.roles.gateway.chain_poll import ChainPolls
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.source_priority import SourcePriority
@@ -99,6 +99,8 @@ class Inbox:
         if not self._conflicts.check_message(sender, message):
             return
         self._detector.handle_message(sender, message)
+        if type(message) is RelayChunk:  # the next proposal can wait behind those of past heights
+            self._catch_up.handle_chunk()
         if self._sequence.postponed is not None and self._handle_during_step(sender, message):
             return
         self.dispatcher.dispatch_message(sender, message)
@@ -170,6 +172,7 @@ class Inbox:
         attempt = self._sequence.attempt
         if attempt is None or not attempt.is_ready or message.height > self._history.height + 1:
             return 0
+        delay = self._detector.delays.proposal_delay_seconds
         if isinstance(message, Decided):  # a transfer in progress postpones the fetch
-            return 0
-        return self._detector.hedge_timeout_seconds
+            return delay
+        return delay + self._detector.hedge_timeout_seconds

@@ -347,6 +347,7 @@ class Peer:
         self._clock.advance_time(now)
         if not self._is_write_stalled and peer not in self.conflicting_peers:
             self._detector.record_message(peer)
+            self._catch_up.handle_activity(peer)
 
     def handle_transfer_delay(
         self, peer: int, seconds: float, is_inbound: bool, has_loss: bool, now: float

@@ -48,6 +48,8 @@ class TransferDelays:
         self.measured_kbps = 0  # of this peer's uplink; 0 if it is unknown
         # Whether that is a low bandwidth, while the layout still relies on a far higher rate.
         self.is_uplink_overstated = False
+        # The extra wait for the next part of a proposal, before a second source is asked for it.
+        self.proposal_delay_seconds = 0.0
         count = MIN_OVERLOAD_PINGS_PER_SECOND
         self._ping_times = deque([-math.inf] * count, maxlen=count)
 
@@ -66,6 +68,11 @@ class TransferDelays:
 
     def record_uplink(self, kbps: int, is_overstated: bool) -> None:
         self.measured_kbps, self.is_uplink_overstated = kbps, is_overstated
+
+    def record_label_transfer(self, seconds: float) -> None:
+        """If a copy of the labels takes longer than a ping, a second one would only delay it."""
+        timeout = self._timing.ping_timeout_seconds
+        self.proposal_delay_seconds = timeout if seconds >= timeout else 0.0
 
     def record_ping(self) -> None:
         self._ping_times.append(self._clock.now)

@@ -156,6 +156,14 @@ class CatchUp:
     def postpone_request(self, time: float) -> None:
         self._request_time = max(self._request_time, time)
 
+    def handle_chunk(self) -> None:
+        self.postpone_request(self._clock.now + self._detector.delays.proposal_delay_seconds)
+
+    def handle_activity(self, peer: int) -> None:
+        """A long frame from `peer` is arriving, which is the page or delays it."""
+        if peer == self._source:
+            self._pending_request.postpone_send(self._fetched.next_height)
+
     def check_timeouts(self, is_waiting: bool, get_proposal_hash: Callable[[], bytes]) -> None:
         """`is_waiting`: this peer is not ready, its vote is not admitted, or its tree is broken."""
         next_time = self._clock.now + self._timing.heartbeat_interval_seconds

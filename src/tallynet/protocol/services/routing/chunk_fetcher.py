@@ -8,6 +8,7 @@ during the transfer does the same. See journal/decisions/large-proposals.md.
 
 import itertools
 import math
+import statistics
 from collections.abc import Iterator, Mapping
 
 from tallynet.protocol.chain.history import Epoch
@@ -41,6 +42,7 @@ class ChunkFetcher:
         self._is_planned_source_asked = False
         self._progress_time = 0.0  # of the last chunk or request
         self._max_interval_seconds = 0.0
+        self._intervals: list[float] = []  # the seconds before each chunk
         self._check_time = math.inf
         self._is_chosen = False
         self._is_urgent = False  # from the decision until the next request
@@ -67,7 +69,7 @@ class ChunkFetcher:
     def start_transfer(self, broadcast: Broadcast) -> None:
         self._broadcast, self._sources, self._redirector = broadcast, None, None
         self._progress_time, self._is_planned_source_asked = self._clock.now, False
-        self._max_interval_seconds = self._estimate_chunk_seconds()
+        self._max_interval_seconds, self._intervals = self._estimate_chunk_seconds(), []
 
     def handle_redirection(self, sender: int, broadcast: Broadcast) -> None:
         if broadcast is self._broadcast and self._redirector != sender:
@@ -79,8 +81,8 @@ class ChunkFetcher:
     def handle_chunk(self, broadcast: Broadcast) -> None:
         """Only a transfer that has begun can stall: the first chunk shows the links' speed."""
         if broadcast is self._broadcast:
+            self._intervals.append(seconds := self._clock.now - self._progress_time)
             if self._sources is None:
-                seconds = self._clock.now - self._progress_time
                 self._max_interval_seconds = max(self._max_interval_seconds, seconds)
             self._progress_time = self._clock.now
             self._schedule_check()
@@ -99,12 +101,21 @@ class ChunkFetcher:
             self._is_chosen = self._is_urgent = True
             self._schedule_check()
 
+    def record_transfer(self, own: Broadcast) -> None:
+        """`own` has brought a `Final`. The median ignores the stalls that a lost source causes."""
+        delays = self._detector.delays
+        if own is not self._broadcast:  # its labels were small
+            delays.record_label_transfer(0)
+        elif self._intervals:
+            delays.record_label_transfer(statistics.median(self._intervals) * own.chunks.tail_count)
+
     def _estimate_chunk_seconds(self) -> float:
         return self._epoch.settings.relay_chunk_bytes * self._epoch.layout.tree.seconds_per_byte
 
     def _compute_deadline(self, broadcast: Broadcast) -> float:
         detector = self._detector
         deadline = self._progress_time + INTERVAL_MULTIPLE * self._max_interval_seconds
+        deadline += detector.delays.proposal_delay_seconds
         if self._is_urgent and self._is_stall_visible(broadcast):
             return deadline
         is_answered = detector.was_heard_since(broadcast.source, self._progress_time)

@@ -162,6 +162,11 @@ class Relay:
     def handle_decided(self) -> None:
         self._fetcher.handle_decided()
 
+    def record_label_transfer(self) -> None:
+        """Call it when a `Final` ends the height."""
+        if (own := self._get_own_broadcast()) is not None and own.is_accept:
+            self._fetcher.record_transfer(own)
+
     def export_chunks(self) -> ChosenChunks | None:
         if (own := self._get_own_broadcast()) is None or not self._is_large(own):
             return None
