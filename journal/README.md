@@ -42,6 +42,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Getting a vote to its holders](decisions/dispersal.md)
 - [Enrollment keys and rotation](decisions/enrollment-keys.md)
 - [The erasure code](decisions/erasure-code.md)
+- [The search for a stall of the erasure](decisions/erasure-stall.md)
 - [Phones expire by the reports of a quorum of the gateways](decisions/expiry.md)
 - [Failure detection and retransmission](decisions/failure-detection.md)
 - [Who loses when a gateway's budget is exhausted](decisions/fair-budgets.md)
@@ -328,6 +329,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [durability-32: one crashed holder kept the tunnel from asking the other](bugs/durability-32-stopped-holder-hides-another.md)
 - [durability-33: the status was null for 4 s while a vote had too few holders](bugs/durability-33-null-status-while-a-fragment-is-late.md)
 - [durability-34: a holder was given up when its intermediary failed](bugs/durability-34-expired-route-is-not-searched-again.md)
+- [erasure-1: an elected proposer delays the fold by a minute for each earlier candidate](bugs/erasure-1-elected-proposer-delays-the-fold.md)
+- [erasure-2: a voter on a thin downlink gets the labels twice](bugs/erasure-2-thin-downlink-gets-labels-twice.md)
 - [The test for memory leaks failed now and then](bugs/flaky-leak-test-counts-the-roles.md)
 - [gateway-1: disk replacements dropped the vote ids of expired phones](bugs/gateway-1-ids-of-expired-phones.md)
 - [gateway-2: joins after a rollback let a second result become final](bugs/gateway-2-joins-after-a-rollback.md)

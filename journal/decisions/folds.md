@@ -27,7 +27,7 @@ so a fold counts and merges nothing again, and no complete tally travels except 
 **The proposer drives.** At first it began 1 s after a decision, with the newest rounds, two at a time
 ([now](background-work.md#the-oldest-round-first) the oldest goes first). The
 next decision records what is stored. If none comes within 30 s, a checkpoint does. Each later
-candidate checks on the fold 60 s after the one before it.
+candidate checks on the fold 60 s after the one before it, or [at once](../bugs/erasure-1-elected-proposer-delays-the-fold.md) if it is elected.
 
 ## Options that were not taken
 
