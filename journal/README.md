@@ -765,6 +765,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [retest-21: a deferred order overrode a newer one](bugs/retest-21-deferred-order-overrides-a-newer-one.md)
 - [retest-22: a repeated confirmation removed running servers without a handover](bugs/retest-22-repeated-confirmation-skips-the-handover.md)
 - [retest-23: a deferred upgrade refused its own remedy](bugs/retest-23-deferred-upgrade-refuses-its-remedy.md)
+- [retest-24: one server without links to the others aborted their attempt, and became the only holder](bugs/retest-24-isolated-server-takes-all-roles.md)
 - [retest-31, 32, 34 and 35: faults of the repair of a damaged phone](bugs/retest-31-faults-of-the-repair-of-phones.md)
 - [retest-33: a gateway that the proposer had never heard delayed every round](bugs/retest-33-unheard-gateway-delays-every-round.md)
 - [retest-42: an overtaken upgrade blamed the peers' release](bugs/retest-42-overtaken-upgrade-blames-the-release.md)

@@ -28,4 +28,5 @@
   A voter that waits for its admission is now never removed, and the layout that has just failed is never chosen. That run then has one abort. The test is `test_abort_keeps_the_voter_that_waits_for_its_admission`.
 - **Cost:** About 80 lines, and one byte in each request of phase 1. No ping is sent unless links are partial or have just healed.
 - **Left:** A larger fleet still guesses, since its pings would grow with the square of its size. A sample of 32 servers for each peer would bound them, but after a loss of 30% of 1,000 peers, each poll would carry about 30 KB of reports (calculated).
+  Seed 9003081 of this round, with 265 servers, missed the limit of 600 s in this way, after 12 aborts.
   The test's second case lowers the limit, and is expected to fail. A renewal can still list a partly linked server again.

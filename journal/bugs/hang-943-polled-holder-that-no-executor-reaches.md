@@ -7,5 +7,6 @@
 - **Fix:** A loss that has been reported for 30 s without a gap counts as proven, whatever the poll reaches. The abort releases only that cell, and the [tunnel](../decisions/holder-tunnel.md) recovers its votes.
   A recovered vote is exempt: an abort would give it up, so it keeps its 300 s.
 - **Rejected:** Making the executor refuse. The next executors are a few successors, which need not include the relay. Letting the proposer excuse absent peers too would abort 6 s after a heal, while executors still dial the returned holders.
+- **Second cause:** While the recovered vote's sum was being stored, a renewal listed the partly linked holders again, which cost two more aborts. A closed round of a later attempt now gets a renewal only if its layout lacks the servers for that sum.
 - **Cost:** A search that would have succeeded after more than 36 s now causes an abort, which loses no vote.
 - **Test:** `test_listed_votes_whose_holders_only_a_relay_reaches_cost_no_tally_timeout` in `tests/simulation/test_holder_tunnel.py`. Its rounds took 325 and 345 s without the fix (simulated).

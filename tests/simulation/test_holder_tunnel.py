@@ -120,9 +120,11 @@ def split_three_servers(is_listed):
         simulation.wait_until(
             lambda: simulation.chain.epoch.ledger.batches, TIMEOUT_SECONDS, "the checkpoint"
         )
+    simulation.network.lost_types = {SealedMessage}  # or its vote would need no abort
     start_peers(simulation, [2])
     submit_votes(simulation, [2])
     simulation.wait_until(lambda: list_abort_reasons(simulation), 300, "the abort")
+    simulation.network.lost_types = set()
     return simulation, voters, others
 
 

@@ -6,6 +6,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.holder_tunnel import MAX_DIALLING_PEER_COUNT
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.dispersal import CellView
+from tallynet.protocol.messages.inventory import SealedMessage
 from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.roles.maintenance.heartbeat_servers import INTERMEDIARY_COUNT
 from tallynet.simulation.link import LinkClass
@@ -95,9 +96,10 @@ def test_round_that_needs_the_offline_votes_of_an_omitted_holder_counts_them(is_
 @pytest.mark.parametrize(("holders", "omitted"), [([0], [1, 2]), ([0, 1], [2])])
 def test_abort_before_any_phone_knows_of_the_offline_votes(holders, omitted, is_healed):
     simulation, phones = start_split_servers(holders, omitted)
+    simulation.network.lost_types = {SealedMessage}  # or one server's vote would need no abort
     submit_votes(simulation, omitted)
     simulation.scheduler.advance_time(20)
-    simulation.network.lost_types = {CellView}  # it announces the vote count
+    simulation.network.lost_types.add(CellView)  # it announces the vote count
     admit_offline_votes(simulation)
     wait_for_abort(simulation)
     simulation.network.lost_types = set()

@@ -112,17 +112,39 @@ class HolderTunnel:
                 self._send_sealed(peer, holder, Ping(epoch.height, payload=payload))
         return is_open
 
-    def find_leader(self, cell: Cell) -> int | None:
-        """Return a leader that answers through another peer, if this server reaches no holder.
+    def restart_search(self, holder: int) -> None:
+        """End the backoff of a long search for `holder`, if that has never had an answer."""
+        route = self._routes.get(holder)
+        if route is None or route.intermediary is not None or holder in self._detector.refusing:
+            return
+        if self._timing.is_long_wait(self._clock.now - route.start_time):
+            del self._routes[holder]
 
-        In a smaller fleet, it polls a quorum itself, and an abort gives it a role.
+    def find_leader(self, cell: Cell) -> int | None:
+        """Return a leader that answers through another peer, if this server's side needs one."""
+        return next(filter(self.find_route, self.list_distant_leaders(cell)), None)
+
+    def list_distant_leaders(self, cell: Cell) -> list[int]:
+        """Return the first leaders, if this server misses more holders than it reaches servers.
+
+        A larger side aborts the attempt and takes the roles, unless too few peers dial it.
         """
-        epoch, registry = self._history.epoch, self._history.epoch.registry
-        if self._index not in epoch.layout.absent or cell.rule.members - self._detector.suspected:
-            return None
-        if len(registry.acceptors - registry.servers) <= MAX_DIALLING_PEER_COUNT:
-            return None
-        return next(filter(self.find_route, cell.list_connected_leaders(epoch.height)), None)
+        epoch, detector = self._history.epoch, self._detector
+        registry, missed = epoch.registry, cell.rule.members & detector.suspected
+        if 2 * len(missed) <= len(cell.rule.members) or not self.is_available:
+            return []
+        start_time = self._clock.now - self._timing.demand_lease_seconds
+        heard = (
+            p
+            for p in registry.servers - detector.suspected
+            if detector.was_heard_since(p, start_time)
+        )
+        is_outnumbered = len({*heard, self._index}) < len(missed)
+        is_large = len(registry.acceptors - registry.servers) > MAX_DIALLING_PEER_COUNT
+        if not (is_outnumbered or (is_large and missed == cell.rule.members)):
+            return []
+        silent = missed - detector.refusing  # no route reaches a process that has ended
+        return [peer for peer in cell.list_connected_leaders(epoch.height) if peer in silent]
 
     def is_searching(self, holder: int) -> bool:
         """Return whether the first probes for a new or an expired route may still be answered."""

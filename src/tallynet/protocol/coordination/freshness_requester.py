@@ -49,7 +49,7 @@ class FreshnessRequester:
         if self._refusal_time is not None:  # after a mere delay, a backup would add to an overload
             candidates = self._cell.iterate_leaders(height)
             backup = self._detector.select_backup(candidates, self._refusal_time - period, period)
-        tunneled = self._tunnel.find_leader(self._cell)
+        tunneled = None if self._freshness.is_caught_up else self._tunnel.find_leader(self._cell)
         for rank, peer in enumerate(dict.fromkeys((leader, backup, tunneled))):
             if peer is not None and self._request.is_due(peer, (key, rank)):
                 peers = PeerSet.from_indices([self._index] if height == BOOTSTRAP_HEIGHT else [])

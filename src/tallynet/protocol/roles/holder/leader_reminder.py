@@ -64,5 +64,7 @@ class LeaderReminder:
         if registry.find_shortfall(voters, settings):
             return math.inf
         seconds = settings.straggler_timeout_seconds + self._timing.failover_timeout_seconds
+        if epoch.ledger.batches:  # their count may take that long, and reports its own losses
+            seconds += self._timing.tally_timeout_seconds
         is_target_met = len(voters) >= registry.compute_target(settings)
         return seconds if is_target_met else seconds + settings.target_timeout_seconds

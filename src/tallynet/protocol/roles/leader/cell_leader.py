@@ -365,10 +365,9 @@ class CellLeader:
             self._batch_time = self._clock.now
             if self._clock.now < self._takeover_time + self._timing.batch_interval_seconds:
                 self._clock.schedule_check(self._clock.now)
-        # An omitted server whose request has not ended a suspicion uploads through the tunnel.
-        is_tunneled = voter in self._detector.suspected and voter in self._epoch.layout.absent
-        announcer = self._index if is_tunneled and self._epoch.is_server(voter) else voter
-        self._tracker.add_announcement(voter, vote_id, announcer)
+        # A server whose request has not ended a suspicion uploads through the tunnel.
+        is_tunneled = voter in self._detector.suspected and self._epoch.is_server(voter)
+        self._tracker.add_announcement(voter, vote_id, self._index if is_tunneled else voter)
 
     def _answer_claims(self) -> None:
         """Let a voter upload if no vector that it may have forgotten is admitted or durable."""

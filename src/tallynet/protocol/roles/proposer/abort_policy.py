@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.current_keepers import has_server_majority
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.holder_tunnel import HolderTunnel
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, AbortCause, Bootstrap
@@ -39,6 +40,7 @@ class AbortPolicy:
         supervisor: Supervisor,
         prover: FreshnessProver,
         polls: StablePolls,
+        tunnel: HolderTunnel,
     ) -> None:
         self._history, epoch = history, history.epoch
         self._clock = environment.clock
@@ -49,6 +51,8 @@ class AbortPolicy:
         self._supervisor = supervisor
         self._prover = prover
         self._polls = polls
+        self._tunnel = tunnel
+        self._cell = epoch.layout.get_cell(environment.identity.index)
         self._waiting_time = math.inf  # since when votes wait on this side of a split
         self._confirmed: Abort | None = None
         self._losses: list[Loss] = []  # as of the confirmation
@@ -92,9 +96,10 @@ class AbortPolicy:
         """Close the cells that can close, once the cause that `abort` names has lasted."""
         timeout = self._timing.abort_timeout_seconds
         is_overdue = self._is_storage_overdue(fleet.reachable)
-        is_split = self._is_absent and fleet.evidence.has_present_parent
+        is_outnumbered = self._is_outnumbered()
+        is_split = is_outnumbered or (self._is_absent and fleet.evidence.has_present_parent)
         if is_split and (abort.cause is AbortCause.BLOCKED_CELL or abort.cause in _LOSS_KINDS):
-            timeout = self._compute_split_timeout()
+            timeout = self._compute_split_timeout(is_outnumbered)
         elif abort.cause is AbortCause.BLOCKED_CELL and self._can_cells_commit(fleet):
             timeout = self._timing.failover_timeout_seconds
         # A cell's report lags behind a heal, but then some leader reports returned voters.
@@ -165,14 +170,24 @@ class AbortPolicy:
             and AbortCause.UNSTORED_RECOVERY not in causes
         )
 
-    def _compute_split_timeout(self) -> float:
+    def _is_outnumbered(self) -> bool:
+        """Return whether more servers may be running on the other side of outbound-only peers."""
+        if self._cell is None:
+            return False
+        leaders = self._tunnel.list_distant_leaders(self._cell)
+        return any(map(self._tunnel.find_route, leaders)) or any(
+            map(self._tunnel.is_searching, leaders)
+        )
+
+    def _compute_split_timeout(self, is_outnumbered: bool) -> float:
         """The layout's servers are running, and only outbound-only peers link them to this one.
 
         Either side can abort the attempts of the other. So the timeout doubles with each attempt,
         and is the longest while no vote waits on this side, and the listed votes do not suffice.
         """
         supervisor, now = self._supervisor, self._clock.now
-        if supervisor.blocked_leaders.find_blocked_voters() - supervisor.admitted:
+        tunneled = self._epoch.registry.servers if is_outnumbered else NO_PEERS
+        if supervisor.blocked_leaders.find_blocked_voters() - supervisor.admitted - tunneled:
             self._waiting_time = min(self._waiting_time, now)
         elif not supervisor.find_shortfall() and supervisor.target.check_target(
             supervisor.vote_count

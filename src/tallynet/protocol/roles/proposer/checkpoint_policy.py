@@ -145,7 +145,11 @@ class CheckpointPolicy:
         if is_ending or supervisor.has_all_announcements:
             return None
         # An abort may have left them out for their partial links, which would cause the next one.
-        has_time = not supervisor.has_enough_votes or supervisor.awaits_storage
+        needs_servers = supervisor.awaits_storage and (
+            supervisor.losses.list_losses(LossKind.SUM)
+            or not self._fold_policy.can_store_sum(fleet.reachable)
+        )
+        has_time = not supervisor.has_enough_votes or needs_servers
         is_due = self._returned.is_renewal_due and (has_time or self._epoch.attempt == 1)
         if is_due or supervisor.losses.list_proven_losses(LossKind.READ):
             return Mark.CHECKPOINT_FOR_RENEWAL

@@ -71,7 +71,9 @@ class DecisionBuilder:
         self._returned = returned
         self._folds = folds
         self._prover = prover
-        self._aborts = AbortPolicy(environment, history, supervisor, prover, polls)
+        self._aborts = AbortPolicy(
+            environment, history, supervisor, prover, polls, missed_inventories.tunnel
+        )
         self._checkpoints = CheckpointPolicy(
             environment, epoch, supervisor, changes, prover, returned, folds, fold_policy, polls
         )
@@ -94,7 +96,8 @@ class DecisionBuilder:
         """Return `prepare` with the questions of this poll."""
         self.is_poll_complete = False
         self.versions.handle_poll_start()
-        self._missed_inventories.start_poll(start_voter := self._scan.start_poll(self._clock.now))
+        start_voter = self._scan.start_poll(self._clock.now)
+        self._missed_inventories.start_poll(start_voter, self._supervisor.is_closing)
         confirmed = self._prover.handle_poll_start()
         checks_links = self._supervisor.blocked_leaders.needs_links(self._silent)
         return replace(

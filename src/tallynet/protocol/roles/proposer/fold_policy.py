@@ -3,6 +3,7 @@
 from functools import cached_property
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.current_keepers import has_server_majority
 from tallynet.protocol.chain.history import History
 
 MAX_BATCH_COUNT = 32
@@ -26,6 +27,10 @@ class FoldPolicy:
             return True
         holders, has_renewal = self._servers_of_batches
         return has_renewal or bool(holders - (epoch.layout.reachable - unreachable))
+
+    def can_store_sum(self, reachable: PeerSet) -> bool:
+        """Whether the layout has enough servers among `reachable` for a sum of recovered votes."""
+        return has_server_majority(self._history, reachable & self._epoch.layout.reachable)
 
     @cached_property
     def are_final_sums_awaited(self) -> bool:
