@@ -365,3 +365,25 @@ def test_absent_server_keeps_its_votes_if_the_sum_is_lost_with_the_other_disks(
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
 
     check_tally_is_stored(simulation, servers)
+
+
+def test_server_that_is_no_longer_a_keeper_keeps_the_last_votes():
+    """retest-41."""
+    simulation, servers, peers = start_servers(8, 9)
+    status = get_status(simulation, 0)
+    absent = [p for p in servers if p not in (status.proposer, status.cell_leader)][:3]
+    run_round(simulation, peers)
+    simulation.scheduler.advance_time(1.5)
+    simulation.stop_peers(absent)
+    for _ in range(2):
+        run_round(simulation, sorted(set(peers) - set(absent)))
+        simulation.scheduler.advance_time(660)
+    wait_for_sum(simulation)
+    for server in sorted(set(servers) - set(absent)):
+        simulation.wipe_peer(server)
+
+    simulation.start_peers(servers)
+    simulation.scheduler.advance_time(3 * TIMEOUT_SECONDS)
+
+    read_tally(simulation, absent[0], 1)  # only the lost disks had the later rounds
+    assert 1 not in simulation.nodes[absent[0]].process.peer.requests.list_lost_rounds()[1]

@@ -91,7 +91,7 @@ class SumChecks:
         height = history.get_sum_height(round_number)
         is_restored = self._freshness.get_acceptor_status(height) is AcceptorStatus.WIPED
         is_recovered = height < history.recovery_height
-        if not (is_restored or is_recovered or self._has_missed_weak_sum(round_number, height)):
+        if not (is_restored or is_recovered or self._has_missed_weak_sum(stored, height)):
             return True
         if history.epoch.settings.cluster_version < VERSION_8:  # it has no inventories
             return self._has_share(round_number)
@@ -122,10 +122,14 @@ class SumChecks:
             check.fetch.handle_denial(sender)
             self._clock.schedule_check(self._clock.now)
 
-    def _has_missed_weak_sum(self, round_number: int, height: int) -> bool:
+    def _has_missed_weak_sum(self, stored: Sum, height: int) -> bool:
         """Return whether a tolerated loss since `height` can have taken a sum that it lacks."""
         registry = self._history.epoch.registry
-        if (count := len(registry.servers)) > MAX_SMALL_GROUP_SIZE or self._has_share(round_number):
+        if (count := len(registry.servers)) > MAX_SMALL_GROUP_SIZE:
+            return False
+        # A long absence ends a server's share, so it then lacks nothing, and yet has no blob.
+        has_manifest = stored.manifest_hash in self._blobs.store.list_indices(stored.round_number)
+        if has_manifest and self._has_share(stored.round_number):
             return False
         keepers = registry.servers & self._history.get_decision(height).reachable
         other_count = len(keepers) - (self._index in keepers)
