@@ -98,7 +98,7 @@ The round needs that phone's confirmation, as documented, but the core lacked it
 
 Not read again: the ports of the keyboard's held-out tests, and the external checks whose scripts are lost. The two false alarms, `_wait_for_repair` and hang-712, remain.
 
-## From `9959936f` to `305bf615`
+## From `9959936f` to `7d9fefdf`
 
 A second reader, a model, read each change of an existing test or checker. It had written none of them, and judged by reading.
 
@@ -106,9 +106,9 @@ A second reader, a model, read each change of an existing test or checker. It ha
 | --- | --- | --- |
 | The simulator accepts `vote_unknown` after any abort (71fd9bed). | The guarantees allow that only after a lost disk. The check also accepts it from a peer that never lost one, if the vector was never acknowledged. | That case requires a disk loss. `test_repeated_refusal.py` has a wrong answer that only the corrected check rejects. |
 | `final_before_confirmations` counts the Java phones. | Each counts for every later round from its first call on, even if it is unregistered or has not visited since. So the fleets that have them miss a shortfall of two more confirmations. | Only a registered phone with a visit between the proposal and the first use counts. The history now has the start of each visit; a killed visit lasts until the phone's next outcome. |
-| The fault check accepts `not_registered` for any read (c139b99f; a later reader). | The voter protocol promises the state to expired phones and to those with a ticket. | `read_of_known_phone_refused` allows it only for an imported phone, from a process that has not served it yet. |
+| The fault check accepts `not_registered` for any read (c139b99f). | The voter protocol promises the state to expired phones and to those with a ticket. | `read_of_known_phone_refused` allows it only for an imported phone, from a process that has not served it yet. |
 
-Another model, which had written none of the product, made the corrections; no further model has read them. With the first, the tests of repeated votes pass, and none of 150 new seeds (from 9,300,000 on) violates safety.
+Another model, which had written none of the product, made the corrections, and the second reader accepts them. With the first, the tests of repeated votes pass, and none of 150 new seeds (from 9,300,000 on) violates safety.
 Seed 9300074 misses the limit for progress under partial links. The stored history has no starts of visits, so its Java phones count for no round, and it still passes.
 
 | accepted | reason |
@@ -117,10 +117,11 @@ Seed 9300074 misses the limit for progress under partial links. The stored histo
 | The core with joins (seed 7500034); no phone vouches for a height; wipes at an unlearned height ([hang-906](../bugs/hang-906-chosen-checkpoint-that-nobody-learns.md)) | Each old check required progress beyond a stated bound. The first grants a quorum, which can exceed the confirming majority, but now only after an expiry or a new quorum. |
 | A list with `first_replaced_round`; a move counts as a lost disk | The runs now have recoveries. A list that replaces a phone's final round still fails. |
 | The stored history of 40 s | It has the new events, and each rule must still fail on its mutation. |
-| The former expected failure of known-5 | It follows the fix: an upgraded network, and no excuse for a summed vote. It skips the first round of version 8, whose cells are still small, as the manual says. |
 | The former expected failure of clients-4 | Its upload now has the mark of a running phone, and another test shows that the phone sends it. A phone of 0.3.0 sends none. |
 | `test_damaged_state_is_an_error_and_is_kept` is deleted. | The behavior changed. Its replacement requires the damaged copy, and no second vector. |
 | `collect_attendances`; hang-613 and operator-9 | An answer may now be "unknown", but never incomplete. What remains of each bug is still an expected failure. |
+| [The test for leaks](../bugs/flaky-leak-test-counts-the-roles.md) measures 900 rounds. | The noise exceeded its limit. The limit for each round is the same, and the noise is now a smaller part of it. |
+| `test_abort_before_any_phone_knows_of_the_offline_votes` also loses the tunnel's messages. | The tunnel would now avoid the abort that it tests. The assertions are the same. |
 | The other former expected failures; the rule of inclusion; `budgets.py`; `test_split_servers.py`, `test_split_cells.py`, `test_outages.py`, `test_pacing.py`, `test_rounds.py`, `test_addresses.py`, `test_inquiries.py` | As strict or stricter. The remaining changes are set-up. |
 
 No new line of the guarantees weakens a promise. The list of exceptions for a repeated vote left out a fourth, which the section's last paragraph had: `round_closed` after the voter's disk loss. It now has all four.
