@@ -69,6 +69,7 @@ Yielding must end, or rounds without a pause would keep their votes. Each bound 
 | 30 s of one phase in a row | A cell can be closed for minutes while the round waits for other cells. |
 | A round has no sum 60 s after the next one has ended | The gaps between phases can be shorter than a fold, whose receipts count only within one height. |
 | 12 rounds have no sum | With rounds of 0.5 s, 30 s of waiting left 60 tallies in memory, and each height asked for all of them again. |
+| A repair has waited 30 s longer than it could run (60 s for closing) | An idle moment, or the repair's own pause, restarts the first bound ([hang-9302](../bugs/hang-9302-rounds-starve-the-repair-of-sums.md)). |
 
 Wrong guesses:
 

@@ -27,6 +27,7 @@ from tests.simulation.support import (
     get_status,
     read_tally,
     run_round,
+    start_fleet,
     start_network,
     start_peers,
     submit_votes,
@@ -189,6 +190,42 @@ def test_old_rounds_are_counted_again_between_rounds_without_a_pause():
     while not set(range(1, 15)) <= set(list_recorded_rounds(simulation)):
         assert simulation.last_final_round < 100
         run_round(simulation, range(10))
+
+
+def run_gradual_round(simulation, voters, voting_seconds):
+    """Spread the votes evenly over `voting_seconds`."""
+    for index, voter in enumerate(voters):
+        simulation.scheduler.advance_time(voting_seconds / (len(voters) - 1) if index else 0)
+        submit_votes(simulation, [voter])
+    simulation.wait_for_round(simulation.last_final_round + 1, TIMEOUT_SECONDS)
+
+
+def test_removal_that_converts_fragments_ends_between_rounds_without_a_pause():
+    simulation, servers, _ = start_fleet(8, 0, probe_count=50_000, class_count=32_000)
+    for _ in range(2):
+        run_gradual_round(simulation, servers, voting_seconds=5.7)
+    simulation.scheduler.advance_time(20)
+    simulation.request_removal(simulation.nodes[0].process, [1])
+
+    while 1 in simulation.registered:
+        assert simulation.last_final_round < 2 + 14
+        run_gradual_round(simulation, servers, voting_seconds=5.7)
+
+
+def test_repair_ends_between_rounds_with_short_idle_phases():
+    simulation = start_network(5, FIXED_RATES, probe_count=50_000, class_count=32_000)
+    for _ in range(8):
+        run_round(simulation, range(5))
+    wait_for_sums(simulation)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    simulation.stop_peers([4])
+    simulation.nodes[4].storage.tables[Table.BLOB] = {}
+    start_peers(simulation, [4])
+
+    while (get_status(simulation, 4).first_missing_round or 9) <= 8:
+        assert simulation.last_final_round < 8 + 12
+        simulation.scheduler.advance_time(2.1)  # the labels' delivery takes 2 s
+        run_gradual_round(simulation, range(5), voting_seconds=4.9)
 
 
 def test_returning_keeper_downloads_only_its_share():

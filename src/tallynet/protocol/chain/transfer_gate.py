@@ -120,3 +120,35 @@ class TransferGate:
             if len(rounds) >= MAX_BACKLOG_COUNT:
                 self._backlog_time = -math.inf
         return self._backlog_time
+
+
+class RepairGate:
+    """Bounds the total wait of a repair, since each idle moment restarts `TransferGate`'s bound.
+
+    The balance is the time for which that gate was closed to the repair, minus the time for which
+    it was open. From `Timing.checkpoint_delay_seconds` on, the repair yields only to `CLOSING`, and
+    from `Timing.job_timeout_seconds` on to no phase.
+    """
+
+    def __init__(self, environment: Environment, gate: TransferGate) -> None:
+        self._clock = environment.clock
+        self._timing = environment.identity.timing
+        self._gate = gate
+        self._balance_seconds = 0.0
+        self._update_time = self._clock.now
+        self._was_closed = False  # at `_update_time`
+
+    def update_balance(self, has_work: bool) -> None:
+        """Call this in every check, also during the repair's own pauses."""
+        elapsed, self._update_time = self._clock.now - self._update_time, self._clock.now
+        balance = self._balance_seconds + (elapsed if self._was_closed else -elapsed)
+        max_balance = 2 * self._timing.job_timeout_seconds if has_work else 0.0
+        self._balance_seconds = max(0.0, min(balance, max_balance))
+        self._was_closed = has_work and not self._gate.check_gate()
+
+    def check_gate(self) -> bool:
+        """Return whether the repair may go on. If not, schedule a check."""
+        is_late = self._balance_seconds >= self._timing.checkpoint_delay_seconds
+        return self._balance_seconds >= self._timing.job_timeout_seconds or self._gate.check_gate(
+            RoundPhase.CLOSING if is_late else RoundPhase.VOTING
+        )

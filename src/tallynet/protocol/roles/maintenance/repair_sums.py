@@ -64,6 +64,9 @@ class SumRepair(Backfill):
             self._damage_count = store.damage_count
             for number in self._sums:
                 self._examine_again(number)
+        self._blobs.repair_gate.update_balance(
+            has_work=bool(self._requested or self._find_unsearched_round())
+        )
         super().check_timeouts()
 
     def find_missing_round(self) -> int | None:
@@ -85,7 +88,7 @@ class SumRepair(Backfill):
         return number not in self._sums or not self._get_missing_shares(number)
 
     def _is_link_free(self) -> bool:
-        return self._blobs.gate.check_gate()
+        return self._blobs.repair_gate.check_gate()
 
     def _fetch_round(self, number: int) -> None:
         if not self._requested and number in self._sums:

@@ -14,7 +14,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.holder_tunnel import HolderTunnel
-from tallynet.protocol.chain.transfer_gate import TransferGate
+from tallynet.protocol.chain.transfer_gate import RepairGate, TransferGate
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -68,6 +68,7 @@ class BlobService:
         self._history = history
         self.store = BlobStore(disk, lambda number: number < history.first_retained_round)
         self.gate = gate
+        self.repair_gate = RepairGate(environment, gate)
         self._tunnel = tunnel
         self._windows = TransferWindows(detector, history)
         self._writer = BlobWriter(environment, detector, history, self.store, gate, tunnel)
@@ -164,7 +165,7 @@ class BlobService:
             if self._clock.now >= demand.expiry:
                 del self._demands[key]
             elif active_count < MAX_ACTIVE_SEARCH_COUNT and (
-                demand.is_read or self.gate.check_gate()
+                demand.is_read or self.repair_gate.check_gate()
             ):
                 request = partial(
                     BlobRequest, self._history.height, *key, permission=demand.permission
