@@ -13,8 +13,9 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.ledger_snapshots import HEIGHTS_PER_SNAPSHOT
 from tallynet.protocol.chain.round_records import build_final_record
 from tallynet.protocol.environment import recent_members
+from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.interface import Table
+from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.protocol.roles.gateway import vote_id_index
@@ -333,3 +334,27 @@ def test_read_of_an_old_tally_replays_its_round_on_no_server(work):
     counts = measure_work(work, read_tally)
 
     assert counts["decisions"] <= HEIGHTS_PER_SNAPSHOT
+
+
+def test_listing_of_a_height_scans_no_unsynced_rows_of_other_tables():
+    class CountedRows(dict):
+        scan_count = 0
+
+        def __iter__(self):
+            self.scan_count += 1
+            return super().__iter__()
+
+        def items(self):
+            self.scan_count += 1
+            return super().items()
+
+    disk = Disk(EmptyStorage())
+    disk._next = WriteBatch(rows := CountedRows(), {})
+    for height in range(100):
+        disk.write_row(Key(Table.DECISION, height), b"decision")
+    disk.write_row(Key(Table.FRAGMENT, 7, b"name"), b"fragment")
+
+    names = {height: disk.list_names(Table.FRAGMENT, height) for height in range(100)}
+
+    assert {height: item for height, item in names.items() if item} == {7: {b"name"}}
+    assert rows.scan_count == 1

@@ -23,6 +23,7 @@ from tallynet.protocol.placement import delegation
 from tallynet.protocol.placement.placement import DEFAULT_UPLINK_KBPS
 from tallynet.protocol.services.blobs.chunks import WINDOW_SECONDS
 from tallynet.protocol.services.tallying import batch_rebuilder, fragment_store
+from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
 from tallynet.protocol.services.tallying.slice_counter import SliceCounter
 from tallynet.protocol.services.tallying.stored_sums import PendingTally
@@ -161,6 +162,39 @@ def test_layout_without_a_lost_server_causes_no_recount(monkeypatch):
     finish_round(fleet, [server for server in fleet.servers if server != lost_server])
 
     assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in counted_votes) == 0
+
+
+@pytest.mark.parametrize("is_folded", [False, True])
+def test_server_with_a_new_disk_causes_no_recount(monkeypatch, is_folded):
+    fleet = create_fleet_with_batches(5)
+    simulation, counted_votes = fleet.simulation, record_counted_votes(monkeypatch)
+    if not is_folded:
+        monkeypatch.setattr(FoldDriver, "demand_open_sum", lambda _: None)
+    holder = simulation.chain.epoch.layout.cells[0].holders[1]
+    simulation.stop_peers([holder])
+    simulation.wipe_peer(holder)
+    start_peers(simulation, [holder])
+    fleet.advance_time(90)
+    assert (not simulation.chain.epoch.ledger.batches) == is_folded
+
+    fleet.submit_votes(fleet.phones[EARLY_VOTE_COUNT:QUORUM], 1)
+
+    assert len(fleet.wait_for_decision(1).counted) == QUORUM
+    assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in counted_votes) == 0
+
+
+def test_round_ends_after_a_returned_zone_has_lost_both_copies_of_a_sum(monkeypatch):
+    fleet = create_fleet_with_batches(5)
+    monkeypatch.setattr(FoldDriver, "demand_open_sum", lambda _: None)
+    fleet.simulation.stop_peers([0, 3, 6])
+    fleet.advance_time(20)
+    request_checkpoint(fleet.simulation, operator=1)
+    start_peers(fleet.simulation, [0, 3, 6])
+    fleet.advance_time(60)
+
+    finish_round(fleet, fleet.servers)
+
+    assert not list_abort_reasons(fleet.simulation)
 
 
 def test_round_ends_without_the_running_sums_of_a_slow_server(monkeypatch):

@@ -60,6 +60,8 @@ class Disk:
         self._outstanding: WriteBatch | None = None
         self._outstanding_callbacks: list[Callable[[], None]] = []
         self._is_sync_requested = False
+        # The tables and numbers of the rows of both batches. A catch-up has thousands of rows.
+        self._unsynced_groups: set[tuple[Table, int]] = set()
 
     @property
     def has_batch(self) -> bool:
@@ -78,7 +80,7 @@ class Disk:
         for batch in filter(None, (self._outstanding, self._next)):
             if number >= batch.discards.get(table, math.inf):
                 rows = {}
-            rows |= {k.name: v for k, v in batch.rows.items() if k[:2] == (table, number)}
+            rows |= self._select_rows(batch, table, number)
             for name in _list_deleted_names(batch, table, number, rows):
                 rows.pop(name, None)
         return rows
@@ -89,9 +91,13 @@ class Disk:
         for batch in filter(None, (self._outstanding, self._next)):
             if number >= batch.discards.get(table, math.inf):
                 names = set()
-            names.update(key.name for key in batch.rows if key[:2] == (table, number))
+            names.update(self._select_rows(batch, table, number))
             names.difference_update(_list_deleted_names(batch, table, number, names))
         return names
+
+    def _select_rows(self, batch: WriteBatch, table: Table, number: int) -> dict[bytes, bytes]:
+        items = batch.rows.items() if (table, number) in self._unsynced_groups else ()
+        return {key.name: value for key, value in items if key[:2] == (table, number)}
 
     def list_unsynced_numbers(self, table: Table) -> list[int]:
         """Return the `Key.number` of each row of `table` that is written and not yet fsynced."""
@@ -104,6 +110,7 @@ class Disk:
     def write_row(self, key: Key, value: bytes) -> None:
         """Add the row to the next batch, which is written once something requests a sync."""
         self._next.rows[key] = value
+        self._unsynced_groups.add(key[:2])
         self._next.deletions.discard(key)
 
     def delete_row(self, key: Key) -> None:
@@ -149,6 +156,6 @@ class Disk:
 
     def handle_write_done(self) -> None:
         callbacks, self._outstanding_callbacks = self._outstanding_callbacks, []
-        self._outstanding = None
+        self._outstanding, self._unsynced_groups = None, {key[:2] for key in self._next.rows}
         for callback in callbacks:
             callback()

@@ -391,7 +391,7 @@ class HeightStates:
                 state.reconstruction,
                 state.batch_rebuilder,
                 state.codec,
-                self._ledger_sums.demand_tally,
+                self._ledger_sums,
                 self._blobs,
             )
 

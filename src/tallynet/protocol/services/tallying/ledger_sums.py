@@ -28,9 +28,8 @@ from tallynet.tally.steps import Steps
 # A new standby waits for the next fold if the stored sum lacks more, whose counts are gone by then.
 MAX_STANDBY_BATCH_COUNT = 2
 
-# Each takes the first probe, the stop probe, and the peers that the proposer finds unreachable.
+# It takes the first probe, the stop probe, and the peers that the proposer finds unreachable.
 BatchSource = Callable[[Batch, int, int, PeerSet], PagedTally | PendingTally]
-LedgerSource = Callable[[Ledger, int, int, PeerSet], PagedTally | PendingTally]
 
 
 class _Key(NamedTuple):
@@ -74,9 +73,10 @@ class LedgerSums:
         self._demand_batch = demand_batch
         self._stored_sums = stored_sums
         self._sums: dict[_Key, _RangeSum] = {}
-        self._height = 0  # of the next two fields
+        self._height = 0  # of the next three fields
         self._own_keys: set[_Key] = set()  # the parts whose sums this peer keeps up to date
         self._unfinished_keys: list[_Key] = []  # those of them that lack a batch
+        self._deferred_keys: set[_Key] = set()  # see `is_left_to_standby`
         self._cleanup_time = self._report_time = -math.inf
         # A server that keeps losing its disk would fetch its inputs again after each start.
         delay = self._timing.job_timeout_seconds if history.height == BOOTSTRAP_HEIGHT else 0
@@ -115,6 +115,15 @@ class LedgerSums:
         state = self._sums.get(self._build_key(task))
         return state is not None and count_batches(self._history.epoch.ledger) in state.totals
 
+    def is_left_to_standby(self, start: int, stop: int) -> bool:
+        """Return whether this peer has returned as the first executor of that part, without it.
+
+        Its return makes a fold urgent, which the standby can run without any recount.
+        """
+        self._update_own_keys()
+        epoch = self._history.epoch
+        return _Key(epoch.round_number, epoch.attempt, start, stop) in self._deferred_keys
+
     def list_awaited_heights(self) -> list[int]:
         """Return those of the open round's batches that an own part lacks, the oldest first."""
         ledger = self._history.epoch.ledger
@@ -124,9 +133,7 @@ class LedgerSums:
         return [batch.height for batch in ledger.batches[first_index:]]
 
     def check_timeouts(self) -> None:
-        if self._height != self._history.height:
-            self._height, self._unfinished_keys = self._history.height, self._list_own_keys()
-            self._own_keys = set(self._unfinished_keys)
+        self._update_own_keys()
         ledger = self._history.epoch.ledger
         self._unfinished_keys = [
             key
@@ -149,14 +156,23 @@ class LedgerSums:
             report = InputLost(epoch.height, 0, cell.index, None, silent_sources, is_sum=True)
             self._outbox.send_message(self._index, report)
 
-    def _list_own_keys(self) -> list[_Key]:
-        epoch = self._history.epoch
+    def _update_own_keys(self) -> None:
+        history, epoch = self._history, self._history.epoch
+        if self._height == epoch.height:
+            return
         tasks = epoch.graph.list_own_tasks(self._index) if epoch.ledger.voters else []
         keys = [self._build_key(t) for t in tasks if epoch.graph.get_kind(t) is TaskKind.SUM]
         is_near = len(epoch.ledger.batches) <= MAX_STANDBY_BATCH_COUNT
-        is_near |= self._history.get_sum_height(epoch.round_number) == epoch.height - 1
+        is_near |= history.get_sum_height(epoch.round_number) == epoch.height - 1
+        self._height, self._deferred_keys = epoch.height, set()
+        if not is_near and epoch.layout.has_standby_sums:
+            heights = range(epoch.ledger.batches[0].height, epoch.height)
+            if self._clock.now < self._start_time or any(map(history.is_renewal, heights)):
+                self._deferred_keys = set(keys) - self._sums.keys()
         standby_keys = map(self._build_key, epoch.graph.list_standby_sums(self._index))
-        return keys + [key for key in standby_keys if is_near or key in self._sums]
+        keys += [key for key in standby_keys if is_near or key in self._sums]
+        self._unfinished_keys = [key for key in keys if key not in self._deferred_keys]
+        self._own_keys = set(self._unfinished_keys)
 
     def _build_key(self, task: Task) -> _Key:
         epoch = self._history.epoch

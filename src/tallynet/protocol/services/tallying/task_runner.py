@@ -32,7 +32,7 @@ from tallynet.protocol.services.tallying.count_stream import MAX_WATCHED_CONSUME
 from tallynet.protocol.services.tallying.count_streams import CountStreams
 from tallynet.protocol.services.tallying.count_tasks import CountTasks
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
-from tallynet.protocol.services.tallying.ledger_sums import LedgerSource
+from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
 from tallynet.protocol.services.tallying.rebuild_window import RebuildWindow
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.stored_sums import BlobStore, PendingTally
@@ -69,7 +69,7 @@ class TaskRunner:
         reconstruction: FragmentReconstruction,
         batch_rebuilder: BatchRebuilder,
         codec: VectorCodec,
-        demand_ledger_tally: LedgerSource,
+        ledger_sums: LedgerSums,
         blobs: BlobStore,
     ) -> None:
         self._clock = environment.clock
@@ -83,7 +83,7 @@ class TaskRunner:
         self._graph = plan.graph
         self._counts = counts
         self._work = counts.create_work_group()
-        self._demand_ledger_tally = demand_ledger_tally
+        self._ledger_sums = ledger_sums
         self._store = store
         self._codec = codec
         self._blobs = blobs
@@ -408,7 +408,10 @@ class TaskRunner:
         assert job.task is not None and self._plan.ledger is not None
         if job.ledger_tally is None:
             start, stop = self._graph.get_range(job.task)
-            tally = self._demand_ledger_tally(self._plan.ledger, start, stop, job.unreachable)
+            if not self._plan.is_final and self._ledger_sums.is_left_to_standby(start, stop):
+                self._requester.send_refusals(job)
+                return False
+            tally = self._ledger_sums.demand_tally(self._plan.ledger, start, stop, job.unreachable)
             if isinstance(tally, PendingTally):
                 self._requester.refuse_if_inconclusive(job, tally.silent_sources)
                 return False
