@@ -1,5 +1,6 @@
 """MessagePack for the protocol's structs, on the wire and on disk."""
 
+from functools import lru_cache
 from typing import Any, TypeVar
 
 import msgspec
@@ -9,14 +10,20 @@ from tallynet.consensus.peer_set import PeerSet
 T = TypeVar("T")
 
 MAX_DECODED_SET_BYTES = 48 * 2**20  # 24 sets of all peer indices
+MIN_CACHED_SET_BYTES = 16_384
 
 
 class RemoteProtocolError(Exception):
     """A message has content that no correct peer sends. The driver closes its connection."""
 
 
+# A set of 1,000,000 indices takes a millisecond, and a leader sends the same one to each holder.
+_encode_large_set = lru_cache(maxsize=2)(PeerSet.encode_compact)
+
+
 def _encode_custom(value: PeerSet) -> object:
-    return value.encode_compact()
+    is_large = value.byte_count >= MIN_CACHED_SET_BYTES
+    return _encode_large_set(value) if is_large else value.encode_compact()
 
 
 def _decode_custom(_: type, value: object) -> PeerSet:
