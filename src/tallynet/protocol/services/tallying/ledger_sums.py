@@ -73,9 +73,10 @@ class LedgerSums:
         self._demand_batch = demand_batch
         self._stored_sums = stored_sums
         self._sums: dict[_Key, _RangeSum] = {}
-        self._height = 0  # of the next three fields
+        self._height = 0  # of the next four fields
         self._own_keys: set[_Key] = set()  # the parts whose sums this peer keeps up to date
         self._unfinished_keys: list[_Key] = []  # those of them that lack a batch
+        self._standby_keys: list[_Key] = []  # those of which it is the second executor
         self._deferred_keys: set[_Key] = set()  # see `is_left_to_standby`
         self._cleanup_time = self._report_time = -math.inf
         # A server that keeps losing its disk would fetch its inputs again after each start.
@@ -135,12 +136,12 @@ class LedgerSums:
     def check_timeouts(self) -> None:
         self._update_own_keys()
         ledger = self._history.epoch.ledger
-        self._unfinished_keys = [
-            key
-            for key in self._unfinished_keys
-            if self._clock.now < self._start_time
-            or isinstance(self.demand_tally(ledger, key.start, key.stop, NO_PEERS), PendingTally)
-        ]
+        if self._clock.now >= self._start_time:
+            # The `Final` waits for the other sums, so those of a standby get only the spare time.
+            due_keys = [key for key in self._unfinished_keys if key not in self._standby_keys]
+            for key in due_keys or list(self._unfinished_keys):
+                if isinstance(self.demand_tally(ledger, key.start, key.stop, NO_PEERS), PagedTally):
+                    self._unfinished_keys.remove(key)
         if self._unfinished_keys:
             self._clock.schedule_tick()
         if self._sums and self._clock.now >= self._cleanup_time:
@@ -170,7 +171,8 @@ class LedgerSums:
             if self._clock.now < self._start_time or any(map(history.is_renewal, heights)):
                 self._deferred_keys = set(keys) - self._sums.keys()
         standby_keys = map(self._build_key, epoch.graph.list_standby_sums(self._index))
-        keys += [key for key in standby_keys if is_near or key in self._sums]
+        self._standby_keys = [key for key in standby_keys if is_near or key in self._sums]
+        keys += self._standby_keys
         self._unfinished_keys = [key for key in keys if key not in self._deferred_keys]
         self._own_keys = set(self._unfinished_keys)
 
