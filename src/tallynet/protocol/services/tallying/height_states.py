@@ -328,7 +328,8 @@ class HeightStates:
         self._work.check_timeouts()
         self.stored_sums.check_timeouts()
         self._ledger_sums.check_timeouts()
-        if (state := self._height_states.get(self._history.height)) is not None:
+        state = self._height_states.get(self._history.height)
+        if state is not None and state.epoch.layout.has_standby_sums and self._is_own_cell_closed():
             self._sum_standby.check_timeouts(state.epoch, state.runner)
         for height in self._list_awaited_heights():
             self.get_store(height)  # it renews the lease
