@@ -17,6 +17,7 @@ from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.messages.reports import CellReport
+from tallynet.protocol.messages.tallying import ClosedSetRequest
 from tallynet.protocol.records.phone_changes import PhoneBatch
 from tallynet.protocol.roles.gateway import vote_id_index
 from tallynet.protocol.roles.maintenance import repair_vote_ids
@@ -220,6 +221,23 @@ def test_repair_of_vote_ids_loads_a_few_heights_in_each_event(load_counts, monke
     states = fleet.get_peer(0)._height_states
     assert fleet.simulation.nodes[0].storage.tables[Table.VOTE_IDS] == expected
     assert max(count for key, count in load_counts.items() if key[0] is states) <= 5
+
+
+def test_repair_of_vote_ids_requests_a_bounded_number_at_once(monkeypatch):
+    monkeypatch.setattr(repair_vote_ids, "IDS_PER_STEP", 1)
+    fleet, request_counts = run_round_of_many_heights(), []
+    expected = dict(fleet.simulation.nodes[0].storage.tables[Table.VOTE_IDS])
+    fleet.simulation.stop_peers([0])
+    fleet.simulation.wipe_peer(0)
+    fleet.simulation.hooks.on_send.append(
+        lambda _, __, frame: request_counts.append(sum(type(m) is ClosedSetRequest for m in frame))
+    )
+
+    start_peers(fleet.simulation, [0])
+    fleet.advance_time(60)
+
+    assert fleet.simulation.nodes[0].storage.tables[Table.VOTE_IDS] == expected
+    assert 0 < max(request_counts) <= 2
 
 
 def test_replay_computes_the_retention_a_fixed_number_of_times_for_each_decision(monkeypatch):

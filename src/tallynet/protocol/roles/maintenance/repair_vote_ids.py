@@ -95,6 +95,7 @@ class VoteIdRepair(Backfill):
             ids = (item for items in sets for item in items.items())
             if added := {v: item for v, item in ids if v not in removed and v not in stored}:
                 write_vote_ids(self._disk, height, stored | added)
+                self._budget.record_progress()
                 self._unsynced_rounds.append(number)
                 self._disk.call_after_sync(lambda: self._unsynced_rounds.remove(number))
                 self._clock.schedule_check(self._clock.now)
@@ -161,12 +162,19 @@ class VoteIdRepair(Backfill):
         return missing
 
     def _list_missing_cells(self, number: int) -> Iterator[tuple[VoteStore, list[Cell]]]:
-        """A store stays loaded during its search, so repeated calls reach every height."""
-        load_count = 0
+        """A store stays loaded during its search, so repeated calls reach every height.
+
+        A source loads all requested heights in one event, so few ids are awaited at a time.
+        """
+        load_count = awaited_id_count = 0
         for height, voters in self._find_missing_voters(number).items():
             is_loaded = self._height_states.is_loaded(height)
-            if not is_loaded and (load_count := load_count + 1) > LOADED_HEIGHTS_PER_STEP:
+            load_count += not is_loaded
+            is_full = load_count > LOADED_HEIGHTS_PER_STEP or awaited_id_count >= IDS_PER_STEP
+            if is_full and not is_loaded:
                 self._clock.schedule_check(self._clock.now + MIN_POLL_INTERVAL_SECONDS)
                 continue
             store = self._height_states.get_store(height)
-            yield store, [cell for cell in store.epoch.layout.cells if cell.voters & voters]
+            yield store, (cells := [c for c in store.epoch.layout.cells if c.voters & voters])
+            if not all(store.get_closed_set(c.index) or store.has_search_ended(c) for c in cells):
+                awaited_id_count += len(voters)
