@@ -570,8 +570,9 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [limits-8: the end of the retention did unbounded work in one event](bugs/limits-8-expiry-in-one-event.md)
 - [limits-9: the tally timeout aborted a tally that was advancing](bugs/limits-9-tally-timeout-ends-advancing-work.md)
 - [limits-10: the decision waited for a holder that counts slowly](bugs/limits-10-decision-waits-for-a-slow-holder.md)
-- [limits-11: a lost server makes the others count earlier batches again (open)](bugs/limits-11-lost-server-causes-a-recount.md)
+- [limits-11: a lost server made the others count earlier batches again](bugs/limits-11-lost-server-causes-a-recount.md)
 - [limits-12: one commit deleted all blobs of a sum](bugs/limits-12-blobs-deleted-in-one-commit.md)
+- [limits-13: a server with a new disk blocked itself and another, and caused a recount](bugs/limits-13-new-disk-blocks-and-recounts.md)
 - [limits-907: a quiet round exceeded its budget of messages](bugs/limits-907-quiet-round-exceeds-its-budget.md)
 - [limits-930: a substitute restores the slice of a holder that has returned](bugs/limits-930-substitute-restores-the-slice-of-a-returned-holder.md)
 - [mass-1: the fastest 30% took a tally that had "full redundancy"](bugs/mass-1-fastest-servers-hold-everything.md)

@@ -6,7 +6,7 @@
 - **Fix:** In a cell with phones, a holder measures its rate for 1 s after a request. It refuses if its backlog would take 1 s longer than the next executor needs: nothing if that one has copies of the slices, and otherwise twice the nominal time to count them all. It goes on counting, and the first output wins. Substitutes never refuse for this reason. No message changes.
 - **Wrong first try:** Refusing with a backlog of a quarter of the votes after 1 s. Both healthy holders then refused too.
 - **Cost:** Other servers rebuild and count the slice, and need a holder's memory for it. If all servers are slow, each holder refuses and all slices are counted twice: in the last row below, the main processes used 242 s of CPU time instead of 153 s, under a higher load.
-- **Not covered:** A slow server still runs its share of the SUM tasks. Nothing was run with 1,000,000 phones.
+- **Not covered:** A slow server's share of the SUM tasks; [standby sums](../decisions/standby-sums.md) came later, as did the [runs with 1,000,000 phones](../decisions/nine-machines.md#runs-4-to-6).
 - **Tests:** `test_round_ends_without_the_counts_of_a_slow_holder`, `test_running_sums_stay_abreast_although_a_holder_counts_too_slowly`.
 
 ## Runs

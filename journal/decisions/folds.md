@@ -60,5 +60,6 @@ candidate checks on the fold 60 s after the one before it, or [at once](../bugs/
   holder counts each again, so only folds of the open round bound the delay that a lost server causes.
   Those wait until the batches have half of the votes, and a change of the reachable servers moves
   every range. With 607,000 votes and three of nine servers left out, the decision took about 70 s.
+  [Standby sums](standby-sums.md) later removed that for one lost server.
 - Under partial links, a rival proposer can finish several checkpoints without the sums that the
   first one has stored. From the third on, each waits the whole checkpoint delay again.

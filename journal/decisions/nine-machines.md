@@ -139,3 +139,15 @@ Since run 3, a slow holder refuses its count, rebuilds are paced by their replie
 
 One machine cannot answer that, for the reasons above: a server that is slow because nine share 32 cores with the phones says nothing about one slow server among eight fast ones. The cluster is the same as before.
 A build that misses a target is fixed, and run again.
+
+## Runs 4 to 6
+
+The machines were of the same kind as in run 3, but their hosts were busier: while phones voted, the servers lost 0.6 to 0.9 of their 8 cores on average, and server 4, a holder and often the leader, 1.3 to 2.0.
+Signals sampled each main thread every 20 ms. Each run happened once, so a difference of a few seconds is no result.
+
+| | run 4 | run 5 |
+| --- | --- | --- |
+| build; seed | `c398aa10`, before [standby sums](standby-sums.md); 7201 | `80ae1fe9`, with their first form; 7202 |
+| rounds, all exact and without an abort | 2, then stopped | 4 |
+
+### Where the decision waits

@@ -26,7 +26,7 @@ class SumStandby:
         self._close_time = self._start_time = math.inf
 
     def check_timeouts(self, epoch: Epoch, runner: TaskRunner) -> None:
-        """`epoch` and `runner` are those of the current height. Call it once the cell has closed."""
+        """`epoch` and `runner` are of the current height. Call it once the cell has closed."""
         if self._height != epoch.height:
             graph, self._height = epoch.graph, epoch.height
             self._close_time, self._start_time = self._clock.now, math.inf
