@@ -570,7 +570,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [limits-8: the end of the retention did unbounded work in one event](bugs/limits-8-expiry-in-one-event.md)
 - [limits-9: the tally timeout aborted a tally that was advancing](bugs/limits-9-tally-timeout-ends-advancing-work.md)
 - [limits-10: the decision waited for a holder that counts slowly](bugs/limits-10-decision-waits-for-a-slow-holder.md)
-- [limits-11: a lost server made the others count earlier batches again](bugs/limits-11-lost-server-causes-a-recount.md)
+- [limits-11: a lost server made the others count earlier batches again (open for two servers)](bugs/limits-11-lost-server-causes-a-recount.md)
 - [limits-12: one commit deleted all blobs of a sum](bugs/limits-12-blobs-deleted-in-one-commit.md)
 - [limits-13: a server with a new disk blocked itself and another, and caused a recount](bugs/limits-13-new-disk-blocks-and-recounts.md)
 - [limits-907: a quiet round exceeded its budget of messages](bugs/limits-907-quiet-round-exceeds-its-budget.md)

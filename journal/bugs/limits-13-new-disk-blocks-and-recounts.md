@@ -1,7 +1,7 @@
 # limits-13: a server with a new disk blocked itself and another, and caused a recount
 
 - **Found by:** the fixer of limits, a model, who deleted the state of a counting server at 70% of a round of 1,000,000 phones, and logged every event over 100 ms.
-- **Symptom:** That server was blocked for 3.7 s, and another one six times for 0.6 to 2.4 s. All holders counted at least six batches again, and the round's decision took 22 s.
+- **Symptom:** That server was blocked for 3.7 s, and another one six times for 0.6 to 2.4 s. It had the holders count six batches again, one after the other, and the round's decision took 22 s.
 - **Cause:** Three separate ones.
   - `Disk.list_names` scanned all unsynced rows. A catch-up writes thousands, and then lists two tables for each height.
   - The repair of vote ids opened eight further heights in each check, so one frame requested the closed sets of a whole round. The source loaded them in one event, and again when the requests were repeated.

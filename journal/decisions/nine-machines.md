@@ -70,7 +70,7 @@ Nine local servers could not answer that: on shared cores the phones' processes 
 ## Run 3, on `eaccc4d0`, seed 9921
 
 The cut and the first decision now meet their targets, and the servers survive the overload. Round 4 missed two targets. All four rounds were exact, with 2,498,598 votes and no abort.
-[Sizing](../../docs/sizing.md#measured-with-1000000-phones) has the figures, and [million.jsonl](../../benchmarks/results/million.jsonl) the output. The build also had the [cheaper gateway](gateway-cost.md), so no gain here belongs to one change.
+Its peaks had a p99 of 2.1 to 5.4 s, and its first three decisions took 2.3 to 3.6 s. The output is in the history of `benchmarks/results/million.jsonl`. The build also had the [cheaper gateway](gateway-cost.md), so no gain here belongs to one change.
 Each main process logged its counting backlog every 5 s, and was sampled 25 times a second. The cluster was held for 43 minutes, which is 75 core-hours.
 
 ### Where the time goes
@@ -142,12 +142,75 @@ A build that misses a target is fixed, and run again.
 
 ## Runs 4 to 6
 
-The machines were of the same kind as in run 3, but their hosts were busier: while phones voted, the servers lost 0.6 to 0.9 of their 8 cores on average, and server 4, a holder and often the leader, 1.3 to 2.0.
+The machines were of the same kind as in run 3, but their hosts were busier: while phones voted, the servers lost 0.6 to 0.9 of their 8 cores on average, and server 4, a holder and often the leader, 1.3 to 2.6.
 Signals sampled each main thread every 20 ms. Each run happened once, so a difference of a few seconds is no result.
 
-| | run 4 | run 5 |
-| --- | --- | --- |
-| build; seed | `c398aa10`, before [standby sums](standby-sums.md); 7201 | `80ae1fe9`, with their first form; 7202 |
-| rounds, all exact and without an abort | 2, then stopped | 4 |
+| | run 4 | run 5 | run 6 |
+| --- | --- | --- | --- |
+| build | `c398aa10`, before [standby sums](standby-sums.md) | `d5608441` with the change of `80ae1fe9`: their first form | `72377c3a` with the changes of `1ed17240` to `1651da4f` |
+| schedule; seed | `million`, stopped after round 2; 7201 | `million`; 7202 | `million_close`; 7203 |
+| exact rounds, none with an abort | 2 | 4 | 2 |
+| decision without a fault; of that, after the last receipt | 8.8 s; 3.0 s | 10.2 s; 6.2 s | |
+| decision after a counting server was killed; failed visits | 37 s; 246 | 13 s; 0 | 14 s; 0 |
+| decision with a server at a quarter of its speed | | 11 s | 21 s |
+| visit p99 in the first peak; with the leader killed | 7.0 s; 18 s | 11 s; 23 s | 11 s |
+| CPU time of a vote in rounds 1 and 2, ms | 15.2; 13.7 | 15.6; 14.1 | 16.4; 14.6 |
+| events over 100 ms; over 500 ms without starts | 1,035; 8 | 2,972; 34 | 868; 11 |
+
+[Sizing](../../docs/sizing.md#measured-with-1000000-phones) has the other figures of runs 5 and 6. Server 4 got a new machine before run 6. Together with the run of full-size votes, the cluster was held for 190 core-hours.
+
+In run 5 the slow server fell up to 45 s behind its messages, and checkpoints left it out twice, so it had no task at the decision. In run 6 it was slow only from 95% of the quorum on, and kept its tasks.
+The visits were slower than in run 3 already in run 4. The busier hosts explain a part: the leader's process is the bottleneck. Whether the changes since run 3 explain the rest is unknown, since that build did not run on these machines.
+The standby sums may add to it; the first peak's p99 rose in both runs with them.
+
+### Where the time goes in run 5
+
+The run took 2,941 s, against the same limit of 35 s; its 51,186 core-seconds would take 711 s on all cores. The columns are those of run 3, but the means cover each server's whole stage.
+
+| stage | 50% | 90% | last | event loop | computing | network | disk wait | stolen | idle |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| round 1, voting | 561.8 | 561.8 | 561.8 | 0.68 | 2.14 | 0.10 | 0.02 | 0.57 | 5.16 |
+| confirming | 701.6 | 701.7 | 701.8 | 0.79 | 2.50 | 0.17 | 0.04 | 0.78 | 4.51 |
+| round 2, voting; the last server was killed | 1,202.5 | 1,202.6 | 1,262.1 | 0.75 | 2.21 | 0.11 | 0.02 | 0.57 | 5.09 |
+| confirming | 1,353.0 | 1,353.2 | 1,353.2 | 0.82 | 2.44 | 0.16 | 0.03 | 0.67 | 4.70 |
+| round 3, voting; the last server was slowed | 1,933.4 | 1,933.6 | 1,939.3 | 0.75 | 2.14 | 0.11 | 0.03 | 0.58 | 5.15 |
+| confirming | 2,087.2 | 2,087.4 | 2,087.4 | 0.79 | 2.36 | 0.16 | 0.02 | 1.22 | 4.23 |
+| round 4, voting | 2,757.7 | 2,757.9 | 2,758.0 | 0.80 | 2.30 | 0.12 | 0.02 | 0.85 | 4.71 |
+| confirming | 2,927.9 | 2,928.1 | 2,928.4 | 0.78 | 2.28 | 0.15 | 0.02 | 1.28 | 4.27 |
+
+At three times the peak, the leader was at 96% of a core: 12% checked receipts, 10% encoded frames, 7% served phones, and 7% counted. It admitted about 1,000 votes a second, which is the peak itself, so the backlog did not drain within the phones' 60 s.
+Six of the 10% encoded the same set of voters for each holder; run 6 has a cache for that. It also had another leader, so its fewer failures are no measure of that change.
 
 ### Where the decision waits
+
+The 10 s with a lost server are missed by 3 to 4 s, and no batch was counted again. In run 6, the kill came 10 s before the quorum, just before a checkpoint. By the servers' states, logged every 2 s:
+
+| seconds after the quorum | what the round waits for |
+| --- | --- |
+| 0 to 4 | The cell closes. |
+| until 5; on server 4, until 9 | The previous batch enters the running sums. Server 4 also has a backlog of 6,000 slices to count. |
+| until 13 | The last counts travel, and each part is merged, hashed and labeled. |
+
+In those 10 s, server 4 used 64% of a core: 13% encoded its count, 7% wrote to its workers, and 9% merged, decoded and hashed. So the round waits for the slowest machine, which has a batch of lag besides its last one. Run 3, on quieter hosts, took 3 s for all of it.
+Not tried: encoding the pages of a count in the workers, and pausing the open round's fold during the close. The 21 s with the slow server had the same form: the running sums waited 25 s for the previous batch, probably for that server's count.
+
+### Events over 100 ms
+
+| run 6 | count | the longest, s |
+| --- | ---: | ---: |
+| Garbage collections | 349 | 0.65 |
+| One height's closed set: its checksum, its decoding, and a holder's passes over it | 271 | 0.46 |
+| Steps of the work queue, whose budget is 100 ms on a busy server | 124 | 0.34 |
+| Others | 111 | 0.36 |
+| A start; a new disk's registration of all phones | 12; 1 | 4.3; 2.0 |
+
+The first three grow with the votes of a height, 20,000 to 60,000 here, and the start with the database. Run 5 also had the events of [limits-13](../bugs/limits-13-new-disk-blocks-and-recounts.md).
+
+### Votes of the full size
+
+Seven of those machines, with 2 cores each, served 40,000 phones with uniformly random votes (seed 7204, `ba9b6541` with the changes of `1ed17240` and `1dd8edeb`). The round was exact, with 852 million entries, and took 120 s from the quorum.
+Nothing merges in such votes, so each batch of 9,500 has about 400 million entries, which three holders encode in their main processes. One of them used 65% of a core in that time: 17% encoded pages, 11% merged, and 8% decoded. The standby sums doubled those transfers, and have yielded since; that was not run again.
+
+### Not run
+
+A lower retention over many large rounds, full-size votes of 1,000,000 phones, the removal of a server and the join of another during a large round, and a zone that is lost just before the quorum.

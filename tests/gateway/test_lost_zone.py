@@ -21,6 +21,7 @@ from tallynet.protocol.messages.tallying import (
 )
 from tallynet.protocol.placement import delegation
 from tallynet.protocol.placement.placement import DEFAULT_UPLINK_KBPS
+from tallynet.protocol.placement.task_graph import iterate_sum_executors
 from tallynet.protocol.services.blobs.chunks import WINDOW_SECONDS
 from tallynet.protocol.services.tallying import batch_rebuilder, fragment_store
 from tallynet.protocol.services.tallying.fold_driver import FoldDriver
@@ -146,6 +147,18 @@ def test_lost_server_causes_no_recount_of_the_slices_of_other_servers(monkeypatc
     fleet.simulation.stop_peers([lost_server])
 
     finish_round(fleet, [server for server in fleet.servers if server != lost_server])
+
+    assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in counted_votes) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limits-11: a sum has two copies")
+def test_lost_zone_causes_no_recount_of_the_slices_of_other_servers(monkeypatch):
+    fleet = create_fleet_with_batches(1)
+    zone = list(itertools.islice(iterate_sum_executors(fleet.simulation.chain.epoch.layout, 0), 2))
+    counted_votes = record_counted_votes(monkeypatch)
+    fleet.simulation.stop_peers(zone)
+
+    finish_round(fleet, [server for server in fleet.servers if server not in zone])
 
     assert sum(voter < fleet.phones[EARLY_VOTE_COUNT].index for voter, _ in counted_votes) == 0
 
