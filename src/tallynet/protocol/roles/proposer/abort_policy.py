@@ -5,6 +5,7 @@ import math
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.current_keepers import has_server_majority
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.holder_tunnel import HolderTunnel
@@ -97,7 +98,8 @@ class AbortPolicy:
         timeout = self._timing.abort_timeout_seconds
         is_overdue = self._is_storage_overdue(fleet.reachable)
         is_outnumbered = self._is_outnumbered()
-        is_split = is_outnumbered or (self._is_absent and fleet.evidence.has_present_parent)
+        has_other_side = self._is_absent and fleet.evidence.has_present_parent
+        is_split = is_outnumbered or (has_other_side and not self._has_wiped_cell(fleet))
         if is_split and (abort.cause is AbortCause.BLOCKED_CELL or abort.cause in _LOSS_KINDS):
             timeout = self._compute_split_timeout(is_outnumbered)
         elif abort.cause is AbortCause.BLOCKED_CELL and self._can_cells_commit(fleet):
@@ -208,3 +210,11 @@ class AbortPolicy:
         """Return whether the poll reaches a quorum of each blocked cell, unlike its leader."""
         rules = (self._epoch.layout.cells[index].rule for index in self._supervisor.blocked_cells)
         return all(rule.is_quorum(fleet.responders, unreachable=rule.members) for rule in rules)
+
+    def _has_wiped_cell(self, fleet: FleetState) -> bool:
+        """Return whether a blocked cell would lack a quorum even if its silent holders replied."""
+        rules = (self._epoch.layout.cells[index].rule for index in self._supervisor.blocked_cells)
+        return not all(
+            rule.is_quorum(fleet.responders | Responders(rule.members), unreachable=NO_PEERS)
+            for rule in rules
+        )
