@@ -772,6 +772,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [retest-33: a gateway that the proposer had never heard delayed every round](bugs/retest-33-unheard-gateway-delays-every-round.md)
 - [retest-41: a server that was absent for over 10 minutes still erased the last votes](bugs/retest-41-former-keeper-erases-the-last-votes.md)
 - [retest-42: an overtaken upgrade blamed the peers' release](bugs/retest-42-overtaken-upgrade-blames-the-release.md)
+- [retest-43: wiped servers stayed `catching_up` in an idle network](bugs/retest-43-wiped-holders-taken-for-a-split.md)
 - [scale-1: a steady stream of phones kept a round with its quorum open](bugs/scale-1-stream-of-phones-keeps-a-cell-open.md)
 - [scale-20: returned servers stayed out of a long round](bugs/scale-20-returned-servers-stay-out.md)
 - [security-900: cached TLS 1.2 secrets outlived the erasure of votes](bugs/security-900-tls-sessions-outlive-votes.md)

@@ -18,6 +18,12 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | --- | --- |
 | Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
 | `learn visit` takes one server's `labels_lost` as final. | That answer needs the reply of every server, but an outbound-only peer can bring the labels back later. The learner never reads that round again. |
+| An abort gives up a vote as corrupt whose fragments were only absent. | Simulator seed 19 failed the check `recovery` on `994e201a`, and passes later only by timing. Among three peers with rollbacks, no holder had a fragment. The voter supplied one holder again 2 s after the abort's proposal, which was adopted 48 s later, and the `Final` omitted the vote. A loss report does not tell corrupt fragments from absent ones, and only corrupt ones need to be given up. |
+| Under partial links, a round lacks the votes of fully connected peers. | Seen twice with a straggler timeout of 10 s, and not traced. |
+| A gateway is paused behind a balancer without health checks. | One of four running phones missed one round, before the fix of [devices-2](../bugs/devices-2-shared-url-counted-as-one-server.md), which may be the cause. |
+| `peer backup` copies a stopped server whose blob files were deleted. | It probably exits with 0. |
+| A Java keyboard with `setBacklog` repairs a damaged state. | It discards the rounds since the first recovery, and does not learn them again. |
+| A checkpoint's path is mistyped, and names an encrypted ZIP file. | `move_damaged_checkpoint` would rename that file. |
 
 ## Possible wrong answers and leaks
 
@@ -28,6 +34,14 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | A recovery adopts a proposal, its command is killed, and that server restarts. | Only `ballot_heights`, in memory, shows the recovery, so no server list may follow. Phones that differ then stop with an error. |
 | A Java state of 0.3.0 has no label archive, and a restore has lost a recovery's list that precedes its own. | The phone has no hash to compare. |
 | A Java state of 0.3.0 was last written by `skipRound`. | It keeps the root trie, and may spell with it once. |
+| `cluster recover` runs while the survivor still reports a healthy cause. | It skips `_withdraw_orders`, so it may submit an order that the dry run called withdrawn. |
+| An adopted proposal itself restores the quorum, and so has no withdrawal. | An order in a survivor's memory can apply after `select_recorded_orders`. The list of a killed and repeated command would carry it too. |
+| A recovery repeats a `--quorum-percent` order. | It is judged under the backup's target, and a refusal takes its other settings along. |
+| A recovery repeats a task order whose file no backup has. | Seen once: `first_missing_round` stayed set, and the command did not mention `task restore`. |
+| Two `settings set` run at once. | The second can submit the order of the first, which then reports a refusal. |
+| A phone repairs a damaged state, and 0.3.0 has published a further list after a recovery. | The shipped list may not name the replaced round, as the fix of [retest-34](../bugs/retest-31-faults-of-the-repair-of-phones.md) needs. |
+| A phone with a contradiction repairs a damaged state. | Java forgets it and the held result, without `discardRounds`. Python keeps a hash, but no certificate to send. |
+| `quorum_time` is late in a round with faults. | Seen up to 11 s after the quorum's acknowledgements. |
 
 ## Possible stalls
 
@@ -48,7 +62,11 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | A server of the old release joins in the `Final` that applies an upgrade. | No poll has asked it. |
 | `Repair._find_undecodable_rounds` includes the first round of a new task. | That round needs no earlier labels. |
 | `peer backup` repeats its snapshot while a decision falls into each listing of the blobs. | It has no limit. 200 files did not suffice to show it. |
-| `audit` and `gateway publish` of 0.3.0 meet a chain of version 8. | They probably fail on `task_minimum_label_votes`. |
+| `audit` and `gateway publish` of 0.3.0 meet a chain of version 8. | In one run, they gave no wrong answer, but ended in a traceback after `--signed-reads`. |
+| The fastest servers drop out, and two of the other six have 384 kbit/s. | Once, a `Final` waited 107 s for the sum of 16 recovered votes of the full size. |
+| Of eight servers of 256 to 2,000 kbit/s, four are partly linked. | One round with votes of the full size took 443 s and 10 decisions, with alternating proposers; on `9959936f`, 334 s and 5. |
+| One of five servers is down, and another is wiped. | Seen once: the attendance answered 503 until the heal, and so did not show who was down. |
+| A gateway is silent, and a running phone stops. | `_departed` has one time for all phones, so each other phone's vote renews the wait, up to the straggler timeout and 30 s. |
 
 ## Possible costs
 
@@ -62,11 +80,13 @@ Each comes from reading the code unless it says otherwise, and some were read be
 
 | area | cases |
 | --- | --- |
-| Disks | Resumed machine snapshots; several rollbacks at once; writes reordered below the file system; a power loss under real keyboards or right after `evidence` |
-| Durability after this round's fixes | Several cells, over 32 servers, phones, task files, absences of 10 minutes and power loss in the random losses; two real processes with one key in a cell of three |
-| Recoveries | With servers of 0.3.0, `learn visit`, the Java keyboard, task switches or `--lost`; the dashboard afterwards |
-| Upgrades | New phones whose gateways all run 0.3.0; over 32 keepers in a mixed network; new Java and visiting phones under the upgrade's load |
-| Closing a round | Real aborts, the standby count and expiry in steps, by anybody but their developers |
+| Disks | Resumed machine snapshots; three or more rollbacks at once; writes reordered below the file system; a power loss in an operator's command or after a denial; damaged fragments in a resumed upload |
+| Durability after this round's fixes | Task files, absences of 10 minutes and power loss in the random losses; two real processes with one key in a cell of three |
+| Recoveries | With `learn visit` or the Java keyboard; `cluster recover` of 0.3.0 on a chain of version 8; forwarded evidence across one that uses a list's sequence again; the dashboard afterwards |
+| Upgrades | New running and Java phones whose gateways all run 0.3.0; over 32 keepers in a mixed network; new Java and visiting phones under the upgrade's load |
+| Expiry | A kill or a rollback between two of its steps |
+| Links | Round-trip delays and packet loss on real processes; a slow leader with hundreds of voters; a loss that is reported for 30 s on a merely slow link; enough pending votes for `_limit_request` |
+| Phones | `Retry-After` at every new URL; a shared name with cuts after 40,000 bytes; a clock step during a task change; Java's own evidence behind a shared name |
 | Checks | The simulator's late voter meets no paused gateway |
 | Size | 1,000,000 phones after this round's fixes; large or unusual rosters; the connection limit of `--metrics-listen` |
 | Clients | Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
