@@ -79,8 +79,13 @@ def _is_order_of(order: Order, command: Event) -> bool:
 
 
 def _may_have_silent_acceptor(history: FleetHistory, round_number: int) -> bool:
-    """An upgrade stays pending unless every acceptor answers the poll before the `Final`."""
+    """An upgrade stays pending unless every acceptor answers the poll before the `Final`.
+
+    That poll does not reach a server that the `Final` registers.
+    """
     final = history.chain.finals[round_number]
+    if any(map(history.scenario.is_server, final.joined - final.registered)):
+        return True
     faults = history.list_faults(final.proposed_time - RETURN_SECONDS, final.proposed_time)
     return any(fault.peer in final.acceptors for fault in faults)
 
