@@ -1,7 +1,7 @@
 # hang-9302: rounds without a pause starve the repair of sums
 
 - **Found by:** `benchmarks/fault_check`, `phones_full_size` seed 9302 on `d1939b69` (`step_timed_out`). The removal of one of 8 servers turned 112 coded blobs into whole copies. Five servers had them within 45 s.
-  The proposer fetched none for 140 s and the cell leader none in 200 s, so the removal waited. Rounds of 10 s followed each other without a fault.
+  The proposer had none of them after 140 s and the cell leader none after 200 s, so the removal waited. Rounds of 10 s followed each other without a fault.
 - **Cause:** `TransferGate` bounds only an uninterrupted wait, to 30 s. The simulator shows two things that restart it:
   1. An idle moment between two phases. It lasts a few tenths of a second, in which little arrives.
   2. The repair's own pause after a transfer. If it exceeds 2 s, the gate takes it for an idle gap, so the next transfer waits for another 30 s.
@@ -16,6 +16,7 @@
 
 - **Rejected, without a run:** A bound on the repair's age would let any long repair delay rounds that have long pauses. A balance inside `TransferGate` would also change when folds run, and thereby ordinary rounds.
 - **Cost:** Where rounds occupy the link for more than half of the time, a long repair now overlaps them, within its window of 0.25 s and its pauses. That delay was not measured. A repair that has waited for under 30 s yields to the same phases as before.
-- **Not explained:** The simulator showed delays of a minute, not 200 s without any blob. The run has no record of the gate's phases, so that these causes were also the leader's is an inference.
+- **Wrong guess:** The checker's first report had those two servers fetch nothing at all. They were a wiped one and a new one, and had to fetch rounds 1 to 9 first, which had expired from their disks by the end of the run.
+  That is an inference. A run without faults, which logged the gate's phases, repeated the timeout: the gate was open for about 2 s of each round, and a new server took 10 to 20 s for each tally of 128 blobs.
 - **Not changed:** Downloads of task files still have only the bound of 30 s in a row.
 - **Tests:** `test_removal_that_converts_fragments_ends_between_rounds_without_a_pause` and `test_repair_ends_between_rounds_with_short_idle_phases` in `tests/simulation/test_background_work.py`, and `tests/protocol/test_repair_gate.py`.

@@ -53,3 +53,16 @@ A last run of `phones_overload` (seed 9017) failed `overload_not_exercised`, and
 | --- | --- | --- |
 | 9010 | `order_left_pending` still required an upgrade to apply with the next round, although it [waits for a silent acceptor](../bugs/operator-21-rolled-back-server-exits.md). | Only an acceptor's fault in the last 5 s before a `Final` excuses that round. The same history passes. No second model has read this. |
 | a first trial | The operator repeated `keys submit` for ever. It had applied the rotation, and failed for an order that a recovery had withdrawn. | It stops at that answer. The command's message named a wrong cause, and is corrected. |
+
+## The last batch
+
+Another model, which had written none of the product, ran each scenario once on `d1939b69`. [Testing](../../docs/testing.md#results) has the totals. The seeds 9301 to 9314 went, in this order, to `peers_large`, `phones_full_size`,
+`peers_power_loss`, `phones_power_loss`, `phones_overload`, `phones_cells`, `phones_long_rounds`, `phones_one_cell`, `peers_cells`, `peers_long_rounds`, `peers_full_size`, `peers_one_cell`, `phones_one_core` and `recoveries`.
+
+| seed | observation | trace |
+| --- | --- | --- |
+| 9302 | A removal timed out. | [hang-9302](../bugs/hang-9302-rounds-starve-the-repair-of-sums.md) |
+| 9302, 9304 | They began before the [correction](checks-changed-after-0.3.0.md) of `final_before_confirmations`, so their histories have no starts of Java visits. | Without any Java phone, 9304 passes, and two rounds of 9302 lack one confirmation. In each, a registered Java phone had reported `CONFIRMED` before the first use. |
+| 9310 | `order_left_pending`: an upgrade of round 6 applied with round 9. | Four servers were down at the end of round 8. The `Final` of round 7 registered a server, whose release no poll had shown, so it left the order pending [by design](../bugs/operator-21-rolled-back-server-exits.md). The rule now excuses such a `Final`. |
+| 9310 | One acknowledged vote was omitted. | Its voter and the three other servers of a fault that stops one cell were down from 0.3 s after the acknowledgement until 4.5 s after the `Final`. It is the limit of seeds 8208 and 8220. |
+| 9300074, of the simulator | With partial links and a bare connected quorum, a round of 28 peers did not end in 600 s. It is open. | A checkpoint recovered the votes of peers 3 and 20, which are outside that quorum. Their executor got no fragment, and the tally ran into its timeout of 300 s. The next attempt recovered the vote of the partly linked peer 7, which no server of the quorum had, and waited again. Why the tunnel did not bring it was not traced. |

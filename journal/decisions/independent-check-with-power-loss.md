@@ -2,7 +2,7 @@
 
 The scripts of the [earlier checks](independent-check-of-changes.md) were kept outside the repository, and are lost. No check of this protocol had included a power loss, over 43 peers, an
 overload, or `cluster upgrade` beside other changes. So a model that had written none of the product built [`benchmarks/fault_check/`](../../benchmarks/fault_check/README.md) from the documented promises.
-That page lists the faults and the rules, and [Testing](../../docs/testing.md#results) has the figures of the final runs.
+That page lists the faults and the rules, and `docs/testing.md` of release 0.3.0 has the figures of the final runs.
 
 **No run lost data.** The check found one wrong tally read that could also end a peer, two wrong statuses of a running phone, and a removal that can wait for long; see the [findings](#findings).
 
