@@ -125,3 +125,15 @@ Seed 9300074 misses the limit for progress under partial links. The stored histo
 | The other former expected failures; the rule of inclusion; `budgets.py`; `test_split_servers.py`, `test_split_cells.py`, `test_outages.py`, `test_pacing.py`, `test_rounds.py`, `test_addresses.py`, `test_inquiries.py` | As strict or stricter. The remaining changes are set-up. |
 
 No new line of the guarantees weakens a promise. The list of exceptions for a repeated vote left out a fourth, which the section's last paragraph had: `round_closed` after the voter's disk loss. It now has all four.
+
+## The rest, up to `0c02bfff`
+
+A second reader, a model, read the changes since `305bf615` that have no verdict above. It had written none of them.
+
+| check | verdict |
+| --- | --- |
+| `split_three_servers` in `test_holder_tunnel.py`, and `test_abort_before_any_phone_knows_of_the_offline_votes`, lose the tunnel's messages until their abort. | As strict. Their five cases with an outnumbered server fail with the old set-ups, which expect an abort that no longer occurs. The tunnel works again from the abort on, and the assertions and limits are the same. |
+| `test_each_flipped_bit_of_a_ticket_is_repaired_or_harmless` | Weaker in two bytes, stricter in three. It now also flips the `authorization`, but no longer requires the repair of that field's size. A flip in the size's second byte is indeed no longer repaired, and the visit must still succeed. The first byte is still repaired, so the exemption is one byte wider than needed. |
+| `test_tolerated_loss.py` (both), `test_cluster_init.py`, `store_networks.py` and `fleet.py` (48fa2d14); `test_slow_leader.py` (92cfe9f5) | Each is again as it was before a fix that was undone. known-5 is a strict expected failure, and a known issue. |
+| The mock gateway's answer to a presence | Stricter where it matters: it reports a vote only for a nonce. It no longer asserts the statement's voter. |
+| `test_listed_quorum.py`; `test_upgrade_orders.py` | Stricter: they also require the holders' votes, and the reason of the refusal. |
