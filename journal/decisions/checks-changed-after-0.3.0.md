@@ -126,7 +126,7 @@ Seed 9300074 misses the limit for progress under partial links. The stored histo
 
 No new line of the guarantees weakens a promise. The list of exceptions for a repeated vote left out a fourth, which the section's last paragraph had: `round_closed` after the voter's disk loss. It now has all four.
 
-## The rest, up to `0c02bfff`
+## The rest, up to `cbfe1c71`
 
 A second reader, a model, read the changes since `305bf615` that have no verdict above. It had written none of them.
 
@@ -137,3 +137,4 @@ A second reader, a model, read the changes since `305bf615` that have no verdict
 | `test_tolerated_loss.py` (both), `test_cluster_init.py`, `store_networks.py` and `fleet.py` (48fa2d14); `test_slow_leader.py` (92cfe9f5) | Each is again as it was before a fix that was undone. known-5 is a strict expected failure, and a known issue. |
 | The mock gateway's answer to a presence | Stricter where it matters: it reports a vote only for a nonce. It no longer asserts the statement's voter. |
 | `test_listed_quorum.py`; `test_upgrade_orders.py` | Stricter: they also require the holders' votes, and the reason of the refusal. |
+| `order_left_pending` excuses a `Final` that registers a server (seed 9310). | Accepted. The old rule contradicted the manual, which keeps an upgrade pending in such a round. Only an upgrade is excused, and only for that round. |
