@@ -88,6 +88,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Links | Round-trip delays and packet loss on real processes; a slow leader with hundreds of voters; a loss that is reported for 30 s on a merely slow link; enough pending votes for `_limit_request` |
 | Phones | `Retry-After` at every new URL; a shared name with cuts after 40,000 bytes; a clock step during a task change; Java's own evidence behind a shared name |
 | Checks | The simulator's late voter meets no paused gateway |
-| Size | 1,000,000 phones after this round's fixes; large or unusual rosters; the connection limit of `--metrics-listen` |
+| Size | [Four cases](nine-machines.md#not-run) with large rounds; large or unusual rosters; the connection limit of `--metrics-listen` |
 | Clients | Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
 | Alerts | `TallynetGatewayNotSigning` has no case in `alert_cases.yml`. |

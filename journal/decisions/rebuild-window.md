@@ -28,3 +28,11 @@ This trusts the disperser's encoding, as the count of a slice that was never los
 
 Five seconds of samples, about 35 s after the kill, showed no rebuild on any of the three counting servers. One was busy for 80% of that time. Of its 346 samples in events, 164 merged counts and 112 encoded them for the other two, which were nearly idle and stored blobs.
 So the rest of the 62 s is probably the recount of the earlier batches, and the fold that the lost server makes urgent, on the one server that has taken over the slice. Both are [open](folds.md#open-problems).
+
+## With standby sums
+
+With the first form of [standby sums](standby-sums.md), one run took 23 s; with the final one, two took 46 and 35 s. The seven servers and the phones shared 8 cores, half of what the servers alone should have, and other programs kept the machine at a load of 40 or more.
+So these runs do not rank the two forms.
+
+In the run of 35 s, the phones had saturated the servers, and the running sums were up to three batches behind at the close. Votes of 62 KB have no standby's copy, so one server rebuilt and counted the lost slice of those batches and of the last height, about 20,000 votes.
+Its main process used 78% of a core: 29% merged, and 16% encoded pages. The others used 13 to 22%, and waited for it. Not tried: a different substitute for each batch.
