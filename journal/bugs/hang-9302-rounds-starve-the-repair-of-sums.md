@@ -19,5 +19,6 @@
 - **Wrong guess:** The checker's first report had those two servers fetch nothing at all. They were a wiped one and a new one, and had to fetch rounds 1 to 9 first, which had expired from their disks by the end of the run.
   That is an inference. A run without faults, which logged the gate's phases, repeated the timeout: the gate was open for about 2 s of each round, and a new server took 10 to 20 s for each tally of 128 blobs.
 - **Reruns:** Seed 9302 passed once with the fix, with one removal, on a copy with logging and a fixed choice of the removed server. A seed does not replay the timing, so that is weak evidence. A variant with 70,000 classes that only replaces a server passed once too.
+- **On real processes:** On `65fd82eb`, seed 9302 passes. So does a seed of a directed fleet with tallies of 70,000 classes and two removals, which had timed out in three of its four runs before. Each ran once, and a seed does not replay the timing.
 - **Not changed:** Downloads of task files still have only the bound of 30 s in a row.
 - **Tests:** `test_removal_that_converts_fragments_ends_between_rounds_without_a_pause` and `test_repair_ends_between_rounds_with_short_idle_phases` in `tests/simulation/test_background_work.py`, and `tests/protocol/test_repair_gate.py`.
