@@ -29,3 +29,5 @@ A server that has blobs of such a round and is no keeper fetches its manifest.
 
 The first version ran only on servers, but every peer asked it for `last_erased_round`, which then stayed behind on outbound-only peers.
 It also ignored a round that still lacks its final sum. `test_every_peer_reports_the_erasure_of_a_round_with_a_checkpoint_once_it_has_its_sum` covers both.
+
+The finder's script assumes 128 parts for its 2,048 probes. Since [hang-630](hang-630-removal-waits-for-many-small-blobs.md) that takes 50,000, so its copy has 51,200 probes; it prints OK.
