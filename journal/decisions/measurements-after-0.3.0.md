@@ -29,6 +29,32 @@ The round of 3.09 s was late for the whole fleet (p50 3.02 s), and was not trace
 
 Not in turn: `caf472da`†, traced, took 3.50, 1.49 and 1.37 s with seed 12202, so that round did not repeat. `d32943d4`, half-way through the work, took 3.96, 1.81, 1.48 and 1.47 s with seed 12101. `d6ff1d6` took 20.30, 15.76 and 15.19 s with seed 12201, under an external harness, since it lacks options that this one passes.
 
+## After the later bug fixes
+
+`live_fleet` with 1,000 peers and three rounds, without a warm-up run. Each pair ran in turn, under the later commit's harness. Seeds 12301 to 12303 shared a machine whose host was contended; 12304 had a second machine, and the rest a third.
+A run is invalid if the link emulator delivered over 1% of the packets late. All runs passed their checks without an abort.
+
+| seed | build | rounds | late packets | mean/worst upload in rounds 2 and 3 | CPU ms of a peer in them |
+| --- | --- | --- | --- | --- | --- |
+| 12301 | `85cca663` | 4.68, 1.45, 2.65 | 0.01% | 1.63/15.6, 1.63/14.3 | 263, 261 |
+| | `d1939b69` | 5.74, 1.80, 1.90 | 7.1%, invalid | 1.65/13.8, 1.68/15.3 | 301, 309 |
+| 12302 | `85cca663` | 4.13, 1.81, 1.58 | 1.4%, invalid | 1.74/18.6, 1.75/16.6 | 293, 295 |
+| | `d1939b69` | 4.14, 1.85, 1.80 | 2.0%, invalid | 1.64/15.1, 1.75/16.5 | 274, 290 |
+| 12303 | `85cca663` | 3.81, 3.81, 1.57 | 2.7%, invalid | 1.85/15.2, 1.66/15.6 | 332, 251 |
+| | `d1939b69` | 3.50, 1.77, 1.57 | 1.2%, invalid | 1.78/15.3, 1.81/15.4 | 295, 299 |
+| 12304 | `85cca663` | 4.49, 4.68, 1.46 | 0.03% | 1.76/16.5, 1.65/14.7 | 304, 260 |
+| | `0c02bfff` | 3.80, 2.13, 1.50 | 0 | 1.78/15.0, 1.82/15.2 | 330, 299 |
+| 12305 | `bfeab27d` | 3.48, 1.68, 5.54 | 0.02% | 1.83/13.9, 1.94/16.3 | 270, 308 |
+| 12306 | `bfeab27d` | 3.88, 1.54, 1.55 | 0 | 1.84/21.6, 1.78/15.4 | 316, 286 |
+
+In turn, the median of rounds 2 and 3 is 1.80 s against the release's 1.70 s, with 6% more CPU time. Of the eight pairs of rounds, four are slower, three faster and one equal. Only seed 12304 has two valid runs, so neither a slowdown nor "no slower" is shown.
+The median of `bfeab27d`, the last change to the protocol, is 1.6 s over four rounds; it did not run in turn with the release.
+
+Four later rounds took over 2.5 s: three of the release's eight, and one of the later commits' twelve. Each was late for the whole fleet (p50 within 0.3 s of the p99), and three had a valid emulator.
+The round of 5.54 s is the slowest of them. None was traced, so whether they share a cause is unknown.
+
+`mass_dropout` (killed) ran once on `bfeab27d`, with seed 12201 and a valid emulator: 8.50, 10.82 and 6.91 s, and worst uploads of 21, 31 and 25 V. The earlier runs of that seed, below, were on other machines.
+
 ## The hard cases
 
 One run in each line. The runs of `85cca663` and `1a01f7e3` with the same seed were in turn, and the others were not. There was no time for three seeds of each workload.
