@@ -48,6 +48,8 @@ Each comes from reading the code unless it says otherwise, and some were read be
 
 | lead | what is known |
 | --- | --- |
+| A voter with a downlink of 48 kbit/s misses rounds under faults. | Seen once on real processes after the fix of erasure-2: two rounds, and it was not ready for 150 s. |
+| At cluster version 7, a split of six servers into two and four stalls a round until the heal. | Seen on real processes for over 100 s, in 2 of 7 rounds with both releases, and in 2 of 9 with 0.3.0 alone. The tunnel needs version 8. |
 | `last_erased_round` does not rise on every peer for 180 s, on a loaded machine. | Seen twice, without logs. [The search](erasure-stall.md) found two possible causes, and one is fixed. |
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
 | Two soaks of 30 peers during the speed work | In one, three removals took minutes, and failed `membership_change_missing`. In the other, rounds with wrong rates took 60 to 74 s. Neither was compared with 0.3.0. |
