@@ -10,5 +10,5 @@
 - **Cost:** If most servers have fallen silent, the abort waits for the probes: 4 s instead of 3 s. A server that refuses connections is not probed. It needs cluster version 8.
 - **A further cost, which a later tester measured:** If five cut-off servers keep links to one to three outbound-only peers, the connected quorum's round takes 49 to 92 s, against 12 to 14 s before.
 - **Left:** By reading, the timeout of a split ends after 960 s, since the small side cannot tell whether the other one is able to decide. A round that was open for 1,800 s had no abort (simulated).
-- **Changed tests:** Two set-ups, in `test_holder_tunnel.py` and `test_split_servers.py`, got their abort from the vote of one such server. They now lose the tunnel's messages until that abort; their checks are unchanged.
+- **Changed tests:** Three set-ups, in `test_holder_tunnel.py`, `test_split_servers.py` and `test_outages.py`, got their abort from the vote of one such server. They now lose the tunnel's messages until that abort; their checks are unchanged.
 - **Test:** `tests/simulation/test_isolated_servers.py`; five of the first test's six cases fail without the fix.

@@ -3,6 +3,7 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.messages.inventory import SealedMessage
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.network import Cut
 from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
@@ -186,7 +187,7 @@ def cut_links(simulation, sources, destinations):
     simulation.network.cuts.append(Cut(*map(PeerSet.from_indices, (sources, destinations))))
 
 
-def split_servers_after_offline_votes(holders, is_voting):
+def split_servers_after_offline_votes(holders, is_voting, forces_abort=False):
     simulation = start_servers_and_phones(3, 14)
     phones, voters = range(3, 14), range(14, 17)
     omitted = sorted(set(SERVERS) - set(holders))
@@ -197,6 +198,10 @@ def split_servers_after_offline_votes(holders, is_voting):
     cut_links(simulation, omitted, holders)
     end_outage()
     submit_votes(simulation, omitted if is_voting else [])
+    if forces_abort:  # with the tunnel, the vote of one server needs none
+        simulation.network.lost_types = {SealedMessage}
+        simulation.wait_until(lambda: simulation.chain.epoch.attempt > 1, 1200, "the abort")
+        simulation.network.lost_types = set()
     simulation.scheduler.advance_time(1200)
     return simulation, phones, voters
 
@@ -213,13 +218,14 @@ def test_server_that_reaches_only_phones_drops_no_acknowledged_vote(holders, is_
     assert set(voters) <= run_round(simulation, [*holders, *phones]).counted.keys()
 
 
-def test_voting_server_that_reaches_only_phones_counts_the_votes_of_the_others():
+@pytest.mark.parametrize("forces_abort", [False, True])
+def test_voting_server_that_reaches_only_phones_counts_the_votes_of_the_others(forces_abort):
     """history-6"""
-    simulation, phones, voters = split_servers_after_offline_votes([0, 1], is_voting=True)
+    simulation, phones, voters = split_servers_after_offline_votes([0, 1], True, forces_abort)
 
     assert {*phones, *voters} <= run_round(simulation, [0, 1, *phones]).counted.keys()
     record = simulation.nodes[phones[0]].process.peer.requests.get_record(2)
-    assert 1 in [attempt.attempt for attempt in record.aborted_attempts]
+    assert (1 in [attempt.attempt for attempt in record.aborted_attempts]) == forces_abort
 
 
 def test_servers_that_a_leader_misses_cause_no_abort_in_each_round():
