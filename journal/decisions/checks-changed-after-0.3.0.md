@@ -138,3 +138,8 @@ A second reader, a model, read the changes since `305bf615` that have no verdict
 | The mock gateway's answer to a presence | Stricter where it matters: it reports a vote only for a nonce. It no longer asserts the statement's voter. |
 | `test_listed_quorum.py`; `test_upgrade_orders.py` | Stricter: they also require the holders' votes, and the reason of the refusal. |
 | `order_left_pending` excuses a `Final` that registers a server (seed 9310). | Accepted. The old rule contradicted the manual, which keeps an upgrade pending in such a round. Only an upgrade is excused, and only for that round. |
+
+## The abort of a server that reaches only phones
+
+`test_voting_server_that_reaches_only_phones_counts_the_votes_of_the_others` required the abort that the fix of retest-24 removes. It now runs with a forced abort, with its old assertions, and without one.
+A second reader, a model, accepted that by reading. It noted that the sibling test no longer covered a heal after that abort, so the sibling now has the forced abort too.

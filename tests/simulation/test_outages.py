@@ -206,11 +206,15 @@ def split_servers_after_offline_votes(holders, is_voting, forces_abort=False):
     return simulation, phones, voters
 
 
-@pytest.mark.parametrize("is_voting", [False, True])
+@pytest.mark.parametrize(
+    ("is_voting", "forces_abort"), [(False, False), (True, False), (True, True)]
+)
 @pytest.mark.parametrize("is_healed", [False, True])
 @pytest.mark.parametrize("holders", [[0], [0, 1]])
-def test_server_that_reaches_only_phones_drops_no_acknowledged_vote(holders, is_healed, is_voting):
-    simulation, phones, voters = split_servers_after_offline_votes(holders, is_voting)
+def test_server_that_reaches_only_phones_drops_no_acknowledged_vote(
+    holders, is_healed, is_voting, forces_abort
+):
+    simulation, phones, voters = split_servers_after_offline_votes(holders, is_voting, forces_abort)
     if is_healed:
         simulation.network.cuts.clear()
         simulation.scheduler.advance_time(TIMEOUT_SECONDS)
