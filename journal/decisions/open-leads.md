@@ -93,4 +93,3 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Checks | The simulator's late voter meets no paused gateway |
 | Size | [Four cases](nine-machines.md#not-run) with large rounds; large or unusual rosters; the connection limit of `--metrics-listen` |
 | Clients | Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
-| Alerts | `TallynetGatewayNotSigning` has no case in `alert_cases.yml`. |

@@ -150,3 +150,20 @@ tests:
         eval_time: 150m
         exp_samples:
           - {labels: '{alertname="TallynetGatewayCertificateExpiring"}', value: 1}
+
+  - name: one gateway has stopped signing, and another does not sign because it is isolated
+    interval: 1m
+    input_series:
+      - {series: 'tallynet_gateway_signing{job="tallynet",instance="a"}', values: 1x150}
+      - {series: 'tallynet_gateway_signing{job="tallynet",instance="b"}', values: 1x20 0x130}
+      - {series: 'tallynet_cause{job="tallynet",instance="b",cause="waiting_for_votes"}', values: 1x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="b",cause="isolated"}', values: 0x150}
+      - {series: 'tallynet_gateway_signing{job="tallynet",instance="c"}', values: 1x20 0x130}
+      - {series: 'tallynet_cause{job="tallynet",instance="c",cause="isolated"}', values: 0x20 1x130}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing",alertname="TallynetGatewayNotSigning"}
+        eval_time: 45m
+        exp_samples: []
+      - expr: count by (instance) (ALERTS{alertstate="firing",alertname="TallynetGatewayNotSigning"})
+        eval_time: 60m
+        exp_samples: [{labels: '{instance="b"}', value: 1}]
