@@ -52,7 +52,7 @@ TYPES_BY_ROLES = [
     (
         SERVERS,
         "HeartbeatReply AttendanceReply VersionsReply CloseRequest RouteRefused"
-        " PreVoteRequest PreVoteReply LeaderNotice LeaderTransfer"
+        " IncompleteAttendanceReply PreVoteRequest PreVoteReply LeaderNotice LeaderTransfer"
         " InputLost TallyProgress RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply FragmentBatchReply TaskRequest IncrementRequest"
         " BlobInventoryRequest BlobInventoryReply SumReport"

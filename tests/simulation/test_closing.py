@@ -274,15 +274,9 @@ def test_attendance_without_a_quorum_lacks_no_acknowledged_vote(
     assert answers - {tuple(sorted(voters))} == {None}
 
 
-OLD_HEARTBEATS = pytest.mark.xfail(strict=True, reason="operator-9: heartbeats lag by a minute")
-
-
 @pytest.mark.parametrize(
     ("cell_index", "is_silent", "wait_seconds"),
-    [
-        *((index, is_silent, 60) for index in range(3) for is_silent in (False, True)),
-        pytest.param(2, True, 0, marks=OLD_HEARTBEATS),
-    ],
+    [*((index, is_silent, 60) for index in range(3) for is_silent in (False, True)), (2, True, 0)],
 )
 def test_attendance_is_unknown_if_the_proposer_is_lost_with_the_only_vote(
     cell_index, is_silent, wait_seconds
@@ -296,6 +290,61 @@ def test_attendance_is_unknown_if_the_proposer_is_lost_with_the_only_vote(
     simulation.scheduler.advance_time(wait_seconds)
 
     assert collect_attendances(simulation) | collect_attendances(simulation) == {None}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_new_proposer_that_has_not_heard_of_the_first_vote_lists_no_voter(is_restarted):
+    simulation = start_network(15, FIXED_RATES, holders_per_cell=3)
+    holder = simulation.chain.epoch.layout.cells[1].holders[0]
+    proposer, leader = list_proposers(simulation)[0], get_status(simulation, holder).cell_leader
+    admit_votes(simulation, [leader])
+    cut_power(simulation, {proposer, leader})
+    if is_restarted:
+        simulation.network.cuts.clear()
+        simulation.start_peers([proposer])
+
+    assert collect_attendances(simulation) - {None} == {(leader,)}
+
+
+def test_attendance_is_unknown_while_all_holders_of_a_cell_are_down_in_a_round_without_reports():
+    simulation = start_network(15, FIXED_RATES, holders_per_cell=3)
+    holders = simulation.chain.epoch.layout.cells[1].holders
+    assert list_proposers(simulation)[0] not in holders
+    cut = simulation.cut_off_peers(holders)
+    admit_votes(simulation, holders[:1])
+    simulation.stop_peers(holders)
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(60)
+
+    assert collect_attendances(simulation) == {None}
+
+
+def test_attendance_of_a_round_without_votes_is_complete_a_minute_after_a_restart():
+    simulation = start_network(5, FIXED_RATES)
+    assert collect_attendances(simulation) == {()}
+    simulation.stop_peers(range(5))
+    start_peers(simulation, range(5))
+    collect_attendances(simulation)
+    simulation.scheduler.advance_time(31)
+
+    assert collect_attendances(simulation) == {()}
+
+
+def test_attendance_names_the_stopped_server_while_another_one_is_wiped():
+    simulation = start_network(5, FIXED_RATES)
+    proposer, stopped, wiped, *voters = list_proposers(simulation)
+    admit_votes(simulation, voters)
+    simulation.stop_peers([stopped])
+    simulation.wipe_peer(wiped)
+    simulation.start_peers([wiped])
+    simulation.scheduler.advance_time(60)
+
+    assert collect_attendances(simulation) == {None}
+    process = simulation.nodes[proposer].process
+    process.call_peer(process.peer.requests.fetch_attendance)
+    process.request_flush()
+    simulation.scheduler.advance_time(0.1)
+    assert list(process.call_peer(process.peer.requests.fetch_attendance).unreachable) == [stopped]
 
 
 @pytest.mark.parametrize("change", ["removal", "join"])

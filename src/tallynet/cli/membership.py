@@ -282,7 +282,8 @@ def list_members(
         if not attendance.is_complete:
             raise OperatorError(
                 f"the votes of round {attendance.round} are unknown, because the proposer reaches "
-                "no quorum of the always-on peers. Start those that `tallynet cluster status` names"
+                "too few always-on peers, or is new and has heard of no vote. Start the peers that "
+                "`tallynet cluster status` names, and repeat the command after a minute"
             )
         cohorts = attendance.cohorts.values()
         absent = {index for item in cohorts for index in (*item.not_voted, *item.unreachable)}

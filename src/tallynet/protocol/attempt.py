@@ -69,6 +69,7 @@ from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.monitoring import (
     AttendanceReply,
     AttendanceRequest,
+    IncompleteAttendanceReply,
     VersionsReply,
     VersionsRequest,
 )
@@ -379,6 +380,7 @@ class Attempt:
             RelayReply: self.relay.handle_reply,
             AttendanceRequest: attendance.handle_request,
             AttendanceReply: self.attendance.handle_reply,
+            IncompleteAttendanceReply: self.attendance.handle_reply,
             VersionsRequest: self._proposer.handle_versions_request,
             VersionsReply: self.versions.handle_reply,
             ConfirmationRequest: self._confirmations.handle_request,

@@ -279,6 +279,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     membership.RemovalReply: Sender.is_server,
     monitoring.HeartbeatReply: Sender.is_server,
     monitoring.AttendanceReply: Sender.is_proposer,
+    monitoring.IncompleteAttendanceReply: Sender.is_proposer,
     monitoring.VersionsRequest: Sender.is_registered,
     monitoring.VersionsReply: Sender.is_proposer,
     history.FreshnessReply: Sender.is_server_or_cell_voter,

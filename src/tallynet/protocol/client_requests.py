@@ -44,7 +44,11 @@ from tallynet.protocol.interface import (
     VoteResult,
     VoteState,
 )
-from tallynet.protocol.messages.monitoring import AttendanceReply, VersionsReply
+from tallynet.protocol.messages.monitoring import (
+    AttendanceReply,
+    IncompleteAttendanceReply,
+    VersionsReply,
+)
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
@@ -205,8 +209,10 @@ class ClientRequests:
         """Without a quorum, the proposer may reach no holder of an acknowledged vote."""
         epoch = self._history.epoch
         quorum = epoch.registry.compute_decision_quorum(epoch.settings)
-        is_decided = self._finality.unconfirmed_participants is not None
-        return is_decided or len(epoch.registry.acceptors - reply.unreachable) >= quorum
+        if self._finality.unconfirmed_participants is not None:
+            return True
+        has_quorum = len(epoch.registry.acceptors - reply.unreachable) >= quorum
+        return has_quorum and not isinstance(reply, IncompleteAttendanceReply)
 
     def fetch_versions(self, now: float) -> VersionsReply | None:
         """Return which releases the acceptors run, or None while the proposer is polling them."""

@@ -1,17 +1,24 @@
 """Answers `AttendanceRequest`, once this peer knows the votes that the cells have admitted.
 
 An operator removes the peers that the answer lacks, so no answer is better than an early one.
-One whose `unreachable` leaves no quorum can lack votes; see `ClientRequests.has_all_votes`.
+But the answer also shows who is down, so a lasting lack of reports yields an incomplete one.
+So is one whose `unreachable` leaves no quorum; see `ClientRequests.has_all_votes`.
 """
 
 import math
 from collections.abc import Callable
 
-from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.quorum import Responders
 from tallynet.protocol.coordination.peer_services import PeerServices
-from tallynet.protocol.messages.monitoring import AttendanceReply, AttendanceRequest
+from tallynet.protocol.messages.monitoring import (
+    AttendanceReply,
+    AttendanceRequest,
+    IncompleteAttendanceReply,
+)
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.roles.proposer.proposer import Proposer
+from tallynet.protocol.versions import VERSION_8
 
 
 class AttendanceResponder:
@@ -26,6 +33,8 @@ class AttendanceResponder:
         self._clock = services.environment.clock
         self._outbox = services.environment.outbox
         self._timing = services.environment.identity.timing
+        self._index = services.environment.identity.index
+        self._epoch = services.history.epoch
         self._heartbeats = services.heartbeats
         self._proposer = proposer
         self._is_voting = is_voting
@@ -34,6 +43,9 @@ class AttendanceResponder:
         self._idle_time = self._clock.now + self._timing.max_retry_delay_seconds
         if is_fresh:
             self._idle_time = -math.inf
+        # Since when the cells address this process, as the first candidate for the proposer.
+        self._role_time = -math.inf if is_fresh else self._clock.now
+        self._update_role_time()
 
     def record_report(self, report: CellReport) -> None:
         if report.is_voting:
@@ -41,15 +53,40 @@ class AttendanceResponder:
 
     def handle_request(self, sender: int, request: AttendanceRequest) -> None:
         self._proposer.election.redirect_peer(sender)
+        self._update_role_time()
         view, recoverable = self._proposer.supervisor, self._proposer.find_recoverable_voters()
-        if not self._has_all_reports() or (recoverable is None and view.is_quorum_reachable):
+        allows_incomplete = self._epoch.settings.cluster_version >= VERSION_8
+        is_waiting = not self._has_all_reports() or (
+            recoverable is None and view.is_quorum_reachable
+        )
+        find_unreachable_peers = self._heartbeats.find_unreachable_peers
+        if is_waiting and not (
+            allows_incomplete and self._proposer.describer.explain_quorum(find_unreachable_peers)
+        ):
             return  # the sender repeats its request
         admitted = view.admitted | (recoverable or NO_PEERS)
-        unreachable = view.unreachable
+        unreachable, is_incomplete = view.unreachable, is_waiting
         if view.is_quorum_reachable and not view.is_voting:
-            unreachable = self._heartbeats.find_unreachable_peers()
-        reply = AttendanceReply(request.height, view.is_voting, admitted, unreachable)
+            unreachable = find_unreachable_peers()
+            is_incomplete |= allows_incomplete and self._can_miss_first_vote(unreachable)
+        reply_type = IncompleteAttendanceReply if is_incomplete else AttendanceReply
+        reply = reply_type(request.height, view.is_voting, admitted, unreachable)
         self._outbox.send_message(sender, reply)
+
+    def _update_role_time(self) -> None:
+        is_first = next(self._proposer.election.iterate_candidates()) == self._index
+        self._role_time = min(self._role_time, self._clock.now) if is_first else math.inf
+
+    def _can_miss_first_vote(self, unreachable: PeerSet) -> bool:
+        """Cells without votes send no report, and those with votes may have told another process.
+
+        Within two failover timeouts, a running holder of a vote has caused a new report, and the
+        heartbeats have dropped every holder that is down.
+        """
+        if self._clock.now < self._role_time + 2 * self._timing.failover_timeout_seconds:
+            return True
+        rules = (cell.rule for cell in self._epoch.layout.cells)
+        return any(rule.is_quorum(Responders(unreachable), rule.members) for rule in rules)
 
     def _has_all_reports(self) -> bool:
         """Without a quorum, no abort replaces a blocked cell, and the answer shows who is down."""

@@ -38,6 +38,10 @@ class AttendanceReply(AttemptMessage, tag=93):
     unreachable: PeerSet
 
 
+class IncompleteAttendanceReply(AttendanceReply, tag=100):
+    """A cell may have admitted votes that `admitted` lacks. From cluster version 8."""
+
+
 class VersionsRequest(AttemptMessage, tag=94):
     pass
 
