@@ -113,6 +113,22 @@ def test_order_waits_for_a_peer_that_was_stopped_for_its_rollback(simulation, st
     assert simulation.chain.keyring.settings.orders[0].state == "refused"
 
 
+def test_order_waits_for_a_server_that_joins_with_the_final(simulation):
+    record_order(simulation, cluster_version=NEXT_VERSION)
+    admit_votes(simulation, PEERS[:39])
+    simulation.add_node(build_member(40)).start_process()
+    simulation.scheduler.advance_time(3)
+    run_round(simulation, PEERS[39:])
+
+    (order,) = simulation.chain.keyring.settings.orders
+    assert [member.index for member in simulation.chain.decisions[-1].joins] == [40]
+    assert order.state == "pending"
+
+    simulation.wait_for_catch_up([40], TIMEOUT_SECONDS)
+    run_round(simulation, [*PEERS, 40])
+    assert "the release on peer 40 does not" in simulation.chain.keyring.settings.orders[0].reason
+
+
 def test_signed_reads_wait_for_the_deferred_upgrade_that_they_need():
     """admin-5, and retest-21 for the order of the two retentions."""
     members = [build_member(index, accepts_inbound=index < 20) for index in PEERS]
