@@ -53,7 +53,7 @@ TYPES_BY_ROLES = [
         SERVERS,
         "HeartbeatReply AttendanceReply VersionsReply CloseRequest RouteRefused"
         " IncompleteAttendanceReply PreVoteRequest PreVoteReply LeaderNotice LeaderTransfer"
-        " InputLost TallyProgress RelayRequest RelayChunk RelayReply"
+        " InputLost VoteCorrupt TallyProgress RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply FragmentBatchReply TaskRequest IncrementRequest"
         " BlobInventoryRequest BlobInventoryReply SumReport"
         " StoreBlob BlobReceipt BlobRequest BlobReply RunningPhones IdlePhones"

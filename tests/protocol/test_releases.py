@@ -5,11 +5,12 @@ from types import SimpleNamespace
 import pytest
 
 from tallynet.consensus.peer_set import NO_PEERS
-from tallynet.protocol.records.decision import Abort, AbortCause
+from tallynet.protocol.chain.released_votes import MAX_RECOVERY_COUNT
+from tallynet.protocol.records.decision import Abort, AbortCause, Checkpoint, Decision
 from tallynet.protocol.roles.proposer import releases
 from tallynet.protocol.roles.proposer.loss_reports import Loss, LossKind
 from tallynet.protocol.roles.proposer.releases import LossVerdict, plan_releases
-from tests.protocol.ledgers import build_batch, build_history, build_set
+from tests.protocol.ledgers import build_batch, build_history, build_recovered, build_set
 
 
 def plan_abort(abort, history, losses, reachable, later_reachable=None):
@@ -40,11 +41,27 @@ def test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it(
 ):
     """Every peer is a holder. The poll misses peers 1 and 4, and the vote of 0 is recovered."""
     history, abort = build_history(), Abort("", AbortCause.LOST_VOTES)
-    losses = [Loss(LossKind.VOTES, build_set(*silent_sources), height, 0, voter)]
+    losses = [Loss(LossKind.VOTES, build_set(*silent_sources), height, 0, voter, is_corrupt=True)]
 
     abort = plan_abort(abort, history, losses, build_set(0, 2, 3))
 
     assert any(voter in release.abandoned for release in abort.released) == is_abandoned
+
+
+@pytest.mark.parametrize("recovery_count", range(MAX_RECOVERY_COUNT + 1))
+def test_absent_vote_is_abandoned_only_after_its_last_recovery(recovery_count):
+    """vote-19"""
+    history, abort = build_history(), Abort("", AbortCause.LOST_VOTES)
+    peers = history.epoch.registry.indices
+    for _ in range(recovery_count):
+        batch = build_batch(history.height + 1)
+        for outcome in (Abort(""), Checkpoint(batch, (build_recovered(3, 1),))):
+            history.append_decisions([Decision(*history.epoch.position, outcome, peers)])
+
+    abort = plan_abort(abort, history, [Loss(LossKind.VOTES, NO_PEERS, 3, 0, 1)], peers)
+
+    is_abandoned = any(1 in release.abandoned for release in abort.released)
+    assert is_abandoned == (recovery_count == MAX_RECOVERY_COUNT)
 
 
 def test_recovered_vote_is_not_abandoned_while_its_voter_is_a_stopped_holder():

@@ -3,18 +3,25 @@
 import pytest
 
 from tallynet.protocol.chain.released_votes import MAX_RECOVERY_COUNT
-from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.interface import Key, Table, WriteBatch
+from tallynet.protocol.messages.blobs import StoreBlob
+from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.messages.inventory import InventoryRequest, SealedMessage
 from tallynet.protocol.messages.tallying import FragmentsReply, FragmentsRequest, TaskResult
+from tallynet.protocol.records.serialization import decode_value, encode_value
 from tests.simulation.support import (
     PROMPT_CHANGES,
     TIMEOUT_SECONDS,
     admit_votes,
     list_abort_reasons,
     list_recovered_voters,
+    recover_batch,
+    request_checkpoint,
     run_round,
     start_fleet,
     start_peers,
+    submit_votes,
     synchronize_unix_clocks,
 )
 
@@ -76,6 +83,58 @@ def test_holder_that_stops_in_each_recovery_delays_a_complete_round_for_the_tall
     assert 1 <= (simulation.scheduler.now - start_time) / PROMPT_CHANGES.tally_timeout_seconds < 1.5
     simulation.start_peers(holders[:1])
     assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() >= set(others[:-1])
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_vote_counts_if_a_holder_gets_its_absent_fragment_during_the_abort(is_recovered):
+    """vote-19. All holders have answered that they lack it."""
+    simulation, servers, (voter,) = start_fleet(3, 1)
+    height = simulation.chain.epoch.height
+    simulation.network.lost_types = {StoreBlob}  # no stored sum replaces the vote
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter])
+    (recover_batch if is_recovered else request_checkpoint)(simulation)
+    simulation.stop_peers(servers)
+    fragments = []
+    for server in servers:
+        storage = simulation.nodes[server].storage
+        rows = storage.read_rows(Table.FRAGMENT, height)
+        fragments += (item for row in rows.values() for item in decode_value(row, list[Fragment]))
+        keys = {Key(Table.FRAGMENT, height, name) for name in rows}
+        storage.apply_batch(WriteBatch({}, {}, deletions=keys))
+    simulation.network.lost_types = set()
+    abort_count = simulation.count_marks()[Mark.ABORTED_FOR_LOST_VOTE]
+    attempt = simulation.chain.epoch.attempt
+    start_peers(simulation, servers)
+    submit_votes(simulation, servers)
+    simulation.wait_until(
+        lambda: simulation.count_marks()[Mark.ABORTED_FOR_LOST_VOTE] > abort_count,
+        TIMEOUT_SECONDS,
+        "the confirmation of the abort",
+    )
+
+    assert simulation.chain.epoch.attempt == attempt
+    simulation.nodes[0].process.peer._height_states.get_store(height).add_fragments(fragments)
+
+    assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
+
+
+@pytest.mark.parametrize(("version", "recovery_count"), [(7, MAX_RECOVERY_COUNT), (8, 1)])
+def test_corrupt_vote_is_given_up_if_all_holders_answer(version, recovery_count):
+    simulation, servers, (voter,) = start_fleet(10, 1, holders_per_cell=3, cluster_version=version)
+    height = simulation.chain.epoch.height
+    holders, _ = release_vote(simulation, servers, voter)
+    for storage in (simulation.nodes[holder].storage for holder in holders):
+        for name, row in storage.read_rows(Table.FRAGMENT, height).items():
+            fragments = [f._replace(data=b"\xff" * 20) for f in decode_value(row, list[Fragment])]
+            rows = {Key(Table.FRAGMENT, height, name): encode_value(fragments)}
+            storage.apply_batch(WriteBatch(rows, {}))
+            corrupt_fragments = simulation.ledger.heights[height].corrupt_fragments
+            corrupt_fragments.update((item[:2], item.fragment_index) for item in fragments)
+    simulation.start_peers(holders)
+
+    assert voter not in run_round(simulation, servers).counted
+    assert list_recovered_voters(simulation) == [voter] * recovery_count
 
 
 def test_corrupt_vote_is_given_up_although_another_holder_never_returns():

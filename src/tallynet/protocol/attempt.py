@@ -80,6 +80,7 @@ from tallynet.protocol.messages.reports import (
     InputLost,
     RouteRefused,
     TallyProgress,
+    VoteCorrupt,
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
@@ -368,6 +369,7 @@ class Attempt:
             CellReport: report_routing.route_report,
             CloseRequest: report_routing.route_close_request,
             InputLost: report_routing.route_loss,
+            VoteCorrupt: report_routing.route_loss,
             TallyProgress: report_routing.route_progress,
             RouteRefused: report_routing.route_refusal,
             ChangeRequest: verifier.guard_handler(

@@ -334,6 +334,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     reports.CloseRequest: Sender.is_server,
     reports.RouteRefused: Sender.is_server,
     reports.InputLost: Sender.is_server_or_named_voter,
+    reports.VoteCorrupt: Sender.is_server_or_named_voter,
     reports.TallyProgress: Sender.is_server,
     # The decision.
     relay.RelayRequest: Sender.serves_parent_node,

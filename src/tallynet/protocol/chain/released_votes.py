@@ -17,7 +17,7 @@ from tallynet.protocol.records.cell_log import Admissions, compute_closed_set_ch
 from tallynet.protocol.records.decision import Abort, Checkpoint, Decision
 from tallynet.protocol.records.inventory import Inventory, StoredVote
 
-# Of a vote whose fragments are corrupt, while another of its holders may have failed for good.
+# Of a vote that the inventories show, but that its fragments do not rebuild.
 MAX_RECOVERY_COUNT = 3
 
 

@@ -69,6 +69,10 @@ class InputLost(AttemptMessage, tag=26):
     batch_cell: tuple[Natural, PeerIndex] | None = None
 
 
+class VoteCorrupt(InputLost, tag=243):
+    """The sender has enough fragments, but they do not rebuild the vote. From cluster version 8."""
+
+
 class TallyProgress(AttemptMessage, tag=240):
     """A server has advanced the open round's tally just now. From cluster version 8."""
 

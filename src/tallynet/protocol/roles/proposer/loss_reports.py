@@ -8,7 +8,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import Outcome, classify_failure
-from tallynet.protocol.messages.reports import InputLost
+from tallynet.protocol.messages.reports import InputLost, VoteCorrupt
 from tallynet.protocol.records.ledger import Ledger
 
 
@@ -25,6 +25,7 @@ class Loss(NamedTuple):
     height: int
     cell_index: int
     voter: int | None
+    is_corrupt: bool = False  # never before cluster version 8
 
     def is_recovered(self, ledger: Ledger) -> bool:
         return any(
@@ -67,9 +68,8 @@ class LossReports:
         if message.is_final:
             kind = LossKind.TALLY if message.batch_cell else LossKind.READ
         cell = message.batch_cell or (self._height, message.cell_index)
-        loss = Loss(
-            LossKind.SUM if message.is_sum else kind, message.silent_sources, *cell, message.voter
-        )
+        kind, is_corrupt = LossKind.SUM if message.is_sum else kind, type(message) is VoteCorrupt
+        loss = Loss(kind, message.silent_sources, *cell, message.voter, is_corrupt)
         if loss.kind is LossKind.VOTES and not any(
             (item.height, item.cell_index) == cell for item in self.list_losses(loss.kind)
         ):

@@ -45,9 +45,13 @@ def plan_releases(
     cells: dict[int, PeerSet] = defaultdict(PeerSet)  # by height
     for loss in losses:
         cells[loss.height] |= PeerSet.from_indices([loss.cell_index])
-        abandoned[loss.height] |= _find_futile_voters(history, ledger, loss, verdict)
-        # Its fragments are corrupt, so each inventory would show the vote.
-        if loss.voter is not None and not _find_silent_holders(history, loss):
+        if loss.voter is None or _find_silent_holders(history, loss):
+            abandoned[loss.height] |= _find_futile_voters(history, ledger, loss, verdict)
+        # Each inventory would show corrupt fragments. Absent ones can return before the decision.
+        elif (
+            loss.is_corrupt
+            or len(list_recoveries(history, loss.height, loss.voter)) >= MAX_RECOVERY_COUNT
+        ):
             abandoned[loss.height] |= PeerSet.from_indices([loss.voter])
     for batch in ledger.recovered_batches if abort.cause is AbortCause.UNSTORED_RECOVERY else ():
         cells[batch.height] |= PeerSet.from_indices(batch.closed_set_checksums)

@@ -318,7 +318,7 @@ class FragmentReconstruction:
             # A voter that is reachable is asked by the requester, and reports its own failure.
             is_asked = rebuild.voter in owners & self._store.epoch.registry.acceptors
             if not (is_asked and self._detector.watch_peer(rebuild.voter)):
-                self._store.report_loss(rebuild.cell, owners, rebuild.voter)
+                self._store.report_loss(rebuild.cell, owners, rebuild.voter, is_corrupt)
         if rebuild.vote is not None:
             return
         spare_count, slice_count = SPARE_FRAGMENT_COUNT, rebuild.cell.slice_count

@@ -16,7 +16,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.request import Outcome, classify_failure
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import Fragment
-from tallynet.protocol.messages.reports import InputLost
+from tallynet.protocol.messages.reports import InputLost, VoteCorrupt
 from tallynet.protocol.messages.tallying import (
     ClosedSetReply,
     ClosedSetRequest,
@@ -38,6 +38,7 @@ from tallynet.protocol.records.serialization import RemoteProtocolError, decode_
 from tallynet.protocol.services.tallying.fragment_store import FragmentStore, Location, VoteKey
 from tallynet.protocol.services.tallying.vote_id_collector import VoteIdCollector
 from tallynet.protocol.services.tallying.voter_connections import VoterConnections
+from tallynet.protocol.versions import VERSION_8
 
 # Above this size, a `FragmentsReply` has only the fragments that a rebuild needs, to fit a frame.
 MAX_REDUNDANT_REPLY_BYTES = 2**23
@@ -241,7 +242,11 @@ class VoteStore:
         return silent_sources is not None and self._fetches[cell.index].failure_count > 1
 
     def report_loss(
-        self, cell: Cell, silent_sources: PeerSet | None, voter: int | None = None
+        self,
+        cell: Cell,
+        silent_sources: PeerSet | None,
+        voter: int | None = None,
+        is_corrupt: bool = False,
     ) -> None:
         """Report the vote of `voter`, or else the closed set, if a tally needs it.
 
@@ -267,7 +272,8 @@ class VoteStore:
         if is_needed and route is not None:
             self._report_time = self._clock.now + self._timing.retry_delay_seconds
             self._outbox.count_mark(Mark.CLOSED_SET_LOST if voter is None else Mark.VOTE_LOST)
-            report = InputLost(
+            is_corrupt &= not is_final and current.settings.cluster_version >= VERSION_8
+            report = (VoteCorrupt if is_corrupt else InputLost)(
                 current.height,
                 0,
                 route.index,
