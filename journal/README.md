@@ -801,6 +801,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-7: a phone with an intact disk gets 202 for ever for a counted vote](bugs/vote-7-repeated-vote-pending-with-intact-disk.md)
 - [vote-8: a second vector gets 202 for hours, or for ever](bugs/vote-8-second-vector-gets-no-definite-answer.md)
 - [vote-9: a phone that reads a tally misses the next round](bugs/vote-9-tally-read-excludes-outbound-voter.md)
+- [vote-19: an abort gave up a vote as corrupt whose fragments were only absent](bugs/vote-19-absent-vote-given-up-as-corrupt.md)
 - [vote-30: votes are not carried over although a holder with a full copy has returned](bugs/vote-30-returned-holder-is-not-asked.md)
 - [vote-31: the round stays undecided if the proposer and the leader crash during the proposal](bugs/vote-31-roles-lost-during-proposal.md)
 - [vote-32: a round stays open after its first leader and proposer return](bugs/vote-32-both-backups-yield.md)

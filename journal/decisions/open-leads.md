@@ -19,7 +19,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Servers that have been absent for over 10 minutes use up the tolerated loss. | Seen on real processes in the runs of [retest-41](../bugs/retest-41-former-keeper-erases-the-last-votes.md): with 3 of 8 servers absent, the other five reported a null `first_missing_round`, and their loss, 30% of the peers, took a later round's tally. The guarantees' table of the status allows that, but their sentence on a stored tally has no such condition. |
 | Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
 | `learn visit` takes one server's `labels_lost` as final. | That answer needs the reply of every server, but an outbound-only peer can bring the labels back later. The learner never reads that round again. |
-| An abort gives up a vote as corrupt whose fragments were only absent. | Simulator seed 19 failed the check `recovery` on `994e201a`, and passes later only by timing. Among three peers with rollbacks, no holder had a fragment. The voter supplied one holder again 2 s after the abort's proposal, which was adopted 48 s later, and the `Final` omitted the vote. A loss report does not tell corrupt fragments from absent ones, and only corrupt ones need to be given up. |
 | Under partial links, a round lacks the votes of fully connected peers. | Seen twice with a straggler timeout of 10 s, and not traced. |
 | A gateway is paused behind a balancer without health checks. | One of four running phones missed one round, before the fix of [devices-2](../bugs/devices-2-shared-url-counted-as-one-server.md), which may be the cause. |
 | `peer backup` copies a stopped server whose blob files were deleted. | It probably exits with 0. |
