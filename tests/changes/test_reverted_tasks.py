@@ -1,6 +1,9 @@
 """Keyboards across reverts, cancellations and gaps. `KeyboardFleet` checks each of their votes."""
 
+import gzip
+import hashlib
 import shutil
+import struct
 
 import pytest
 from msgspec.structs import replace
@@ -82,6 +85,26 @@ def test_java_keyboard_that_skips_a_switch_spells_nothing(keyboard_fleet, java_c
 
     fleet.run_round(phone, backlog=1)
     fleet.run_round(phone)
+
+    phone.check_model()
+
+
+def test_java_keyboard_whose_old_release_has_skipped_a_round_spells_nothing(
+    keyboard_fleet, java_command
+):
+    """phones-6: release 0.3.0 has stored the root trie then, and no task of that round."""
+    fleet = keyboard_fleet
+    (phone := fleet.create_java_device(java_command)).enroll()
+    fleet.switch_task("B")
+    fleet.run_rounds(3)
+    digest, last_round = fleet.tasks["A"].compute_digest().encode(), fleet.open_round - 1
+    state = struct.pack(">iH", 2, len(digest)) + digest + struct.pack(">B16xi", 16, 0)
+    # The round, four empty tables, no elected word, the prefix "", and no parent
+    content = gzip.compress(state + struct.pack(">i16xiiHi", last_round, 0, 1, 0, 0))
+    (phone.directory / "keyboard").write_bytes(content + hashlib.sha256(content).digest())
+    phone.reference.last_round = last_round
+
+    fleet.run_rounds(2, phone)
 
     phone.check_model()
 

@@ -46,7 +46,7 @@ class _CommandLinePhone:
 class JavaPhone(_CommandLinePhone):
     def __init__(self, directory, task, java_command, run_command):
         super().__init__(directory, task, [*java_command, "CommandLinePhone"], run_command)
-        self.state_path = directory / "state"
+        self.state_path, self.state_copy_path = directory / "state", directory / "state_copy"
         self.public_key = bytes.fromhex(run_command("key", directory)[0])
 
 
@@ -55,6 +55,7 @@ class PythonPhone(_CommandLinePhone):
         program = [sys.executable, command_line_phone.__file__]
         super().__init__(directory, task, program, command_line_phone.run_command)
         self.state_path = directory / PHONE_STATE_NAME
+        self.state_copy_path = self.state_path.with_suffix(".copy")
         if not directory.exists():
             directory.mkdir()
             (directory / "peer.key").write_bytes(directory.name.encode())

@@ -1,10 +1,12 @@
 """`tallynet visit` and `tallynet learn visit`."""
 
 import shlex
+import zipfile
 
 import numpy as np
 import pytest
 
+from tallynet.learning.checkpoint import move_damaged_checkpoint
 from tallynet.learning.text_task import read_text_task
 from tallynet.phone import Application, FinalLabels, Outcome, Phone
 from tallynet.phone.label_archive import LabelArchive
@@ -104,6 +106,29 @@ def test_learning_visit_keeps_a_file_that_is_no_checkpoint(text_network, tmp_pat
 
     assert "not a readable checkpoint" in run_learning_visit(text_network, 3, exit_code=1)
     assert path.read_bytes() == content
+
+
+@pytest.mark.parametrize("kind", ["encrypted_archive", "truncated_archive", "text"])
+def test_unreadable_file_of_another_program_is_not_taken_for_a_damaged_checkpoint(tmp_path, kind):
+    """phones-1."""
+    with zipfile.ZipFile(path := tmp_path / "letters.zip", "w") as archive:
+        archive.writestr("state.txt", "a letter")
+        archive.filelist[0].flag_bits |= kind == "encrypted_archive"
+    contents = {"truncated_archive": path.read_bytes()[:-1], "text": b"PKI notes"}
+    path.write_bytes(content := contents.get(kind, path.read_bytes()))
+
+    move_damaged_checkpoint(path)
+
+    assert path.read_bytes() == content
+
+
+def test_checkpoint_is_moved_after_damage_to_either_end(text_network, tmp_path):
+    run_learning_visit(text_network, 3, "--deadline", 0.1, exit_code=1)
+    content = (path := tmp_path / "3.npz").read_bytes()
+    for damaged in (content[:200], bytes(100) + content[100:]):
+        path.write_bytes(damaged)
+        move_damaged_checkpoint(path)
+        assert not path.exists()
 
 
 def test_visit_names_the_labels_that_it_stores_once(tmp_path):

@@ -121,11 +121,25 @@ def test_damaged_round_that_the_servers_have_lost_is_skipped(network, learner):
     phone, archive = learner
     archive.get_path(2).write_bytes(b"damaged")
     network.intercept_answers("state", lambda _, build_answer: build_answer())
-    network.intercept_answers("state", lambda *_: build_error(410, "labels_lost"))
+    network.intercept_answers("state", lambda *_: build_error(410, "labels_lost"), count=2)
 
     phone.run_visit(archive)
 
     assert archive.read_labels(2) is None
+
+
+@pytest.mark.parametrize("silent_count", [0, 1, 3])
+def test_round_that_only_one_server_reports_as_lost_is_fetched(network, learner, silent_count):
+    """phones-2."""
+    phone, archive = learner
+    archive.get_path(2).unlink()
+    network.intercept_answers("state", lambda _, build_answer: build_answer())
+    network.intercept_answers("state", lambda *_: build_error(410, "labels_lost"))
+    network.intercept_answers("state", lambda *_: build_error(503, "unavailable"), silent_count)
+
+    phone.run_visit(archive)
+
+    assert np.array_equal(archive.read_labels(2).labels, network.labels[2].vector)
 
 
 def test_download_of_an_old_round_is_resumed(network, learner):

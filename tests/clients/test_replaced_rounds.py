@@ -1,5 +1,7 @@
 """After restores of the servers and the operator's files, no phone keeps a replaced result."""
 
+import hashlib
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -208,6 +210,33 @@ def test_phone_discards_the_rounds_of_a_lost_list_without_a_lineage(network, pho
     network.issue_list(200, first_replaced_round=3)
 
     assert phone.run_visit() == ["discard 2", *list_label_lines([2, 3]), "NOT_VOTED"]
+
+
+def remove_hash_prefixes(phone, hash_count):
+    """Leave the state as release 0.3.0 has written it."""
+    if isinstance(phone, PythonPhone):
+        write_state(phone.state_path, replace(read_state(phone.state_path), hash_prefixes={}))
+    else:  # their count, the entries, and four later fields of one byte precede the checksum
+        content = phone.state_path.read_bytes()[: -(4 + 12 * hash_count + 4 + 32)]
+        phone.state_path.write_bytes(content + hashlib.sha256(content).digest())
+
+
+@pytest.mark.parametrize("later_count", [1, 3])
+def test_state_without_hashes_keeps_no_round_of_a_lost_list(network, phone, later_count):
+    """phones-5: the recovery that the restore has lost precedes the phone's list."""
+    decide_rounds(network, [1])
+    network.publish_list(first_replaced_round=2)
+    network.publish_list(minimum_label_votes=2)
+    decide_rounds(network, [2, 3, 4], seed=20)
+    phone.run_visit()
+    remove_hash_prefixes(phone, 4)
+    network.restore_lists(1)
+    decide_rounds(network, [2, 3])
+    network.issue_list(200, first_replaced_round=4)
+    for index in range(later_count):
+        network.issue_list(300 + index)
+
+    assert phone.run_visit() == ["discard 1", *list_label_lines([1, 2, 3]), "NOT_VOTED"]
 
 
 @pytest.mark.parametrize(

@@ -124,7 +124,7 @@ def test_phone_with_a_damaged_state_sends_no_vector_to_a_round_that_has_just_end
 def test_phone_with_a_damaged_state_discards_the_rounds_that_its_shipped_list_replaces(
     network, phone
 ):
-    """retest-34."""
+    """retest-34. Release 0.3.0 has written no copy of the state."""
     for round_number in (1, 2):
         network.decide_round(round_number, is_final=True)
     phone.run_visit()
@@ -133,9 +133,64 @@ def test_phone_with_a_damaged_state_discards_the_rounds_that_its_shipped_list_re
     network.issue_list(2_000)
     (phone.directory / "server_list.bin").write_bytes(network.lists[-1].encode_record())
     flip_bit(phone.state_path, 72)
+    phone.state_copy_path.unlink()
 
     assert phone.run_visit() == ["discard 2", "labels 1 7", "NOT_VOTED"]
     assert phone.run_visit() == ["NOT_VOTED"]
+
+
+@pytest.mark.parametrize("is_copy_damaged", [False, True])
+def test_phone_with_a_damaged_state_follows_the_lists_before_one_without_a_lineage(
+    network, phone, is_copy_damaged
+):
+    """phones-4."""
+    for round_number in (1, 2):
+        network.decide_round(round_number, is_final=True)
+    phone.run_visit()
+    network.decide_round(1, is_final=True)
+    network.publish_list(first_replaced_round=2)
+    network.publish_list()
+    (phone.directory / "server_list.bin").write_bytes(network.lists[-1].encode_record())
+    flip_bit(phone.state_path, 72)
+    if is_copy_damaged:
+        phone.state_copy_path.write_bytes(b"damaged")
+
+    lines = phone.run_visit()
+
+    assert lines[lines.index("discard 2") + 1 :] in (["NOT_VOTED"], ["labels 1 7", "NOT_VOTED"])
+    assert phone.run_visit() == ["NOT_VOTED"]
+
+
+def test_phone_with_a_damaged_state_keeps_the_rounds_after_a_recovery_that_it_has_followed(
+    network, phone
+):
+    """phones-3: with a backlog, the application would not get the discarded rounds again."""
+    network.issue_list(1_000, first_replaced_round=1)
+    for round_number in (1, 2, 3):
+        network.decide_round(round_number, is_final=True)
+    phone.run_visit()
+    (phone.directory / "server_list.bin").write_bytes(network.lists[-1].encode_record())
+    flip_bit(phone.state_path, 72)
+
+    assert phone.run_visit(backlog=1) == ["labels 3 7", "NOT_VOTED"]
+
+
+@pytest.mark.parametrize("has_contradiction", [False, True])
+def test_phone_with_a_damaged_state_reports_a_fork(network, phone, has_contradiction):
+    """phones-3."""
+    network.decide_round(1, is_final=True)
+    phone.run_visit()
+    network.decide_round(1, is_final=True, seed=20)
+    if has_contradiction:
+        assert phone.run_visit() == ["violation 2", "FORKED"]
+    flip_bit(phone.state_path, 72)
+    network.requests.clear()
+
+    assert phone.run_visit()[-2:] == ["violation 2", "FORKED"]
+    assert any(request.body.evidence for request in network.requests)
+
+    network.issue_list(1_000, first_replaced_round=1)
+    assert phone.run_visit() == ["discard 1", "labels 1 7", "NOT_VOTED"]
 
 
 def test_label_archive_keeps_every_round_if_its_configuration_is_damaged(tmp_path):

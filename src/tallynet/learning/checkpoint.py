@@ -3,6 +3,7 @@
 import contextlib
 import io
 import logging
+import re
 import threading
 import zipfile
 from collections.abc import Iterator
@@ -18,6 +19,9 @@ from tallynet.runtime.files import is_existing_path, lock_exclusively, replace_f
 
 _HEADER_NAME = "header"
 _STATE_PREFIX = "state."
+# Either end identifies a damaged checkpoint: the first ZIP member's name, or the header's JSON.
+_FIRST_MEMBER_PATTERN = re.compile(rb"PK.{28}(state\.[^\0]+|header)\.npy", re.DOTALL)
+_HEADER_START = b'{"learner_type":'
 _FORMAT_VERSION: Final = 4
 _logger = logging.getLogger(__name__)
 _held_locks: set[tuple[int, Path]] = set()  # thread identifier and lock file
@@ -115,7 +119,7 @@ def apply_state(path: Path, learner: Stateful, state: State) -> None:
 
 
 def move_damaged_checkpoint(path: Path) -> None:
-    """Rename a ZIP archive that fails its checksums. The caller holds the lock."""
+    """Rename a checkpoint that fails its checksums, but no other file. It needs the lock."""
     if not is_existing_path(path):
         return
     content = path.read_bytes()
@@ -124,7 +128,8 @@ def move_damaged_checkpoint(path: Path) -> None:
     except MemoryError:
         raise
     except Exception as error:  # see `_read_checkpoint`
-        if content.startswith(b"PK") or zipfile.is_zipfile(io.BytesIO(content)):
+        has_header = _HEADER_START in content and zipfile.is_zipfile(io.BytesIO(content))
+        if has_header or _FIRST_MEMBER_PATTERN.match(content):
             path.replace(new_path := path.with_name(f"{path.name}.damaged"))
             message = "%s is damaged (%s), so it is moved to %s, and training restarts from round 1"
             _logger.warning(message, path, error, new_path)

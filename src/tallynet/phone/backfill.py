@@ -13,6 +13,7 @@ from tallynet.phone.results import fetch_old_labels, fetch_old_result
 from tallynet.phone.session import Session
 from tallynet.phone.state import decode_result
 from tallynet.phone.task_files import TaskDownloads
+from tallynet.tally.vector import Vector
 
 
 async def backfill_rounds(
@@ -61,14 +62,32 @@ async def _obtain_labels(
     with contextlib.suppress(DamagedLabelsError):
         previous = store.read_labels(round_number - 1)
     base = None if previous is None else previous.labels
-    try:
-        labels = await fetch_old_labels(session, url, round_number, base)
-    except ServerError as error:
-        if error.code != "labels_lost":
-            raise
-        logger.warning("round %d counts as a round without labels: %s", round_number, error)
+    if (labels := await _fetch_labels(session, url, round_number, base)) is None:
+        logger.warning("round %d counts as a round without labels: they are lost", round_number)
         if damaged_path is not None:
             damaged_path.unlink()
         return None
     store.accept_labels(labels)
     return labels
+
+
+async def _fetch_labels(
+    session: Session, url: str, round_number: int, base: Vector | None
+) -> FinalLabels | None:
+    """Return None after `labels_lost` from two servers, or the only one.
+
+    One server may not know that they have returned, and a learner passes a round only once.
+    """
+    urls, loss_count = session.list_urls(), 0
+    index = urls.index(url) if url in urls else 0
+    for next_url in (url, *urls[index + 1 :], *urls[:index]):
+        try:
+            return await fetch_old_labels(session, next_url, round_number, base)
+        except ServerError as error:
+            loss_count += error.code == "labels_lost"
+            if loss_count == 0:
+                raise
+            if loss_count == min(2, len(urls)):
+                return None
+        session.platform.leave_server(next_url)
+    raise ServerError("unavailable", f"only one server has answered for round {round_number}")

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from tallynet.errors import OperatorError
 from tallynet.phone.interface import logger
@@ -58,6 +59,8 @@ class PhoneDirectory:
 
     def __init__(self, path: Path, task: Task | None = None) -> None:
         self.path, self.state_path = path, path / PHONE_STATE_NAME
+        self._copy_path = self.state_path.with_suffix(".copy")
+        self._copied_position: tuple[object, ...] | None = None
         self._key = derive_signing_key((path / KEY_NAME).read_bytes())
         self._address_list: ServerList | None = None  # the newest one outside `state/`
         self._generation = 0  # of the state to which the label archive belongs
@@ -131,6 +134,7 @@ class PhoneDirectory:
             self._repair_ticket_file(encoded_ticket)
         self._load_address_list(state, shipped_list)
         self._generation = state.generation
+        self._copied_position = _get_position(copy) if (copy := self._find_copy()) else None
         self._import_archived_result(state)
         return Credentials(self._key, encoded_ticket, shipped_list, self.task), state
 
@@ -140,6 +144,10 @@ class PhoneDirectory:
             self._import_archived_result(state)
             self._generation = state.generation
         write_state(self.state_path, state)
+        if (position := _get_position(state)) != self._copied_position:
+            with contextlib.suppress(OSError):  # an older copy is valid too
+                write_state(self._copy_path, state)
+                self._copied_position = position
         held, stored = state.server_list, self._address_list
         is_needed = state.fallback_list and stored and _is_later(stored, held)
         if held != stored and not is_needed:
@@ -148,9 +156,14 @@ class PhoneDirectory:
                 replace_file(self.path / ADDRESS_LIST_NAME, held.encode_record())
 
     def _find_state(self) -> PhoneState | None:
-        """A damaged state counts as a lost disk, as that of a peer does."""
+        """Return None for a damaged state too, which `_create_state` replaces."""
         with contextlib.suppress(DamagedStateError):
             return read_state(self.state_path) if is_existing_path(self.state_path) else None
+        return None
+
+    def _find_copy(self) -> PhoneState | None:
+        with contextlib.suppress(OSError, OperatorError):  # the next write replaces it
+            return read_state(self._copy_path)
         return None
 
     def _load_ticket(self, state: PhoneState | None) -> tuple[bytes, Ticket]:
@@ -215,7 +228,15 @@ class PhoneDirectory:
         if is_existing_path(self.state_path):
             log_warning("database_damaged", reason=f"{self.state_path} is damaged, and is replaced")
             replace_file(self.state_path.with_suffix(".damaged"), self.state_path.read_bytes())
+            copy, identity = self._find_copy(), (first_list.network_id, self.index)
+            if copy and (copy.server_list.network_id, copy.voter) == identity:
+                state = replace(copy, fetched_list=newest, may_have_voted=True)
+                write_state(self.state_path, state)
+                return state
             state.may_have_voted = True
+            if first_list.lineage is None and first_list.sequence > 2:
+                # It does not name the rounds that its predecessors replace, so follow those.
+                state.server_list = replace(first_list, sequence=1, first_replaced_round=0)
         if self.registration and is_existing_path(self.path / STATE_NAME / DATABASE_NAME):
             import_peer_database(self.registration.directory, state)
         return state
@@ -235,6 +256,12 @@ def verify_phone_files(path: Path) -> None:
         _decode_ticket(path, parse_file(path / TICKET_NAME, bytes), key)
     if is_existing_path(path / PHONE_STATE_NAME):
         read_state(path / PHONE_STATE_NAME)
+
+
+def _get_position(state: PhoneState) -> tuple[object, ...]:
+    """The copy of the state is written when one of these changes: about once in a round."""
+    certificate = state.final_result and state.final_result.certificate
+    return state.voter, state.server_list, certificate, state.contradiction
 
 
 def _find_member(directory: Path) -> Member | None:

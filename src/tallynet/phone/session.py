@@ -5,6 +5,8 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from tallynet.phone.failover import Failover
 from tallynet.phone.interface import Application
 from tallynet.phone.platform import (
@@ -211,6 +213,8 @@ class Session:
         state = self.state
         stored_lists = state.server_list, state.fallback_list
         server_list, first_round = follow_lists(state.server_list, received_lists)
+        if first_round and self._may_keep_lost_rounds(received_lists, first_round):
+            first_round = 1
         if first_round:
             self.application.discard_rounds(first_round)  # first, so that a crash repeats it
             state.discard_rounds(first_round)
@@ -223,3 +227,15 @@ class Session:
             self.save_state()
         if first_round:
             raise RoundsReplacedError
+
+    def _may_keep_lost_rounds(self, received_lists: list[Signed], first_round: int) -> bool:
+        """Return whether a restore has lost the held list, and no hash would remain to compare.
+
+        Without a lineage, that list does not name the rounds that its predecessors have replaced.
+        """
+        state, held = self.state, self.state.server_list
+        has_hash = min([state.last_final_round, *state.hash_prefixes]) < first_round
+        if held.lineage or held.sequence <= 2 or has_hash:
+            return False
+        first = ServerList.decode_record(received_lists[0].statement)
+        return first.sequence <= held.sequence and replace(first, lineage=None) != held

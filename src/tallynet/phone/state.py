@@ -272,8 +272,7 @@ def read_state(path: Path) -> PhoneState:
     content, checksum = data[:-_CHECKSUM_BYTES], data[-_CHECKSUM_BYTES:]
     if hashlib.sha256(content).digest() != checksum:
         raise DamagedStateError(
-            f"{path} is damaged: its checksum does not match. The phone's next visit replaces it, "
-            "and downloads all results again"
+            f"{path} is damaged: its checksum does not match. The phone's next visit replaces it"
         )
     version = msgspec.msgpack.decode(content, type=_Versioned).format_version
     if version != FORMAT_VERSION:

@@ -32,7 +32,7 @@ final class LabelTable {
     private final KeyboardTask task;
     // For each entry of tables, the context that its key has hashed; see packContext.
     private final long[][] contexts = new long[Schedule.MAXIMUM_ORDER + 1][0];
-    private String lastTaskDigest; // that of lastRound
+    private String lastTaskDigest; // that of lastRound; null if it is unknown
     // The trie after lastRound. It is empty unless this table has learned that round.
     private List<String> prefixes = new ArrayList<>();
     private List<Probes.Label> parents = Collections.emptyList(); // static labels of lastRound
@@ -53,7 +53,8 @@ final class LabelTable {
      * Returns a copy of the trie of {@code round}, which is empty if it depends on missing labels.
      */
     List<String> selectTrie(int round) {
-        boolean beginsTask = round == lastRound + 1 && !lastTaskDigest.equals(task.getDigest());
+        boolean isOtherTask = lastTaskDigest != null && !lastTaskDigest.equals(task.getDigest());
+        boolean beginsTask = round == lastRound + 1 && isOtherTask;
         if (beginsTask || round % Spelling.EPOCH_ROUND_COUNT == 1)
             return new ArrayList<>(Collections.singleton(""));
         return round == lastRound + 1 ? new ArrayList<>(prefixes) : new ArrayList<>();
@@ -132,7 +133,7 @@ final class LabelTable {
             output.writeInt(label.word);
             output.writeByte(label.exponent);
         }
-        output.writeUTF(lastTaskDigest);
+        if (lastTaskDigest != null) output.writeUTF(lastTaskDigest);
     }
 
     void readState(DataInputStream input) throws IOException {
@@ -158,7 +159,11 @@ final class LabelTable {
             int[] context = {input.readInt(), input.readInt(), input.readInt()};
             parents.add(new Probes.Label(context, input.readInt(), input.readByte()));
         }
-        if (input.available() > 0) lastTaskDigest = input.readUTF(); // 0.3.0 has not stored it
+        if (input.available() > 0) { // 0.3.0 has not stored it
+            lastTaskDigest = input.readUTF();
+        } else if (lastRound > 0 && prefixes.size() <= 1 && parents.isEmpty()) {
+            skipRound(lastRound, null); // 0.3.0 has stored the root trie after any skipped round
+        }
     }
 
     private float estimateVotes(int exponent) {

@@ -103,6 +103,7 @@ final class Gateways {
             throws IOException, ServerFailure, RoundsReplaced {
         ServerList newestList = state.serverList;
         int firstReplacedRound = Integer.MAX_VALUE;
+        boolean mayKeepLostRounds = false;
         while (true) {
             if (failover.getRemainingMillis() <= 0 || failover.getRetryDelayMillis(server) > 0) {
                 throw new ServerFailure(
@@ -137,8 +138,13 @@ final class Gateways {
                 if (next != newestList) {
                     firstReplacedRound =
                             Math.min(firstReplacedRound, newestList.findReplacedRound(next));
+                    boolean isLost = next.sequence <= newestList.sequence; // by a restore
+                    mayKeepLostRounds |= isLost && newestList.mayOmitReplacements();
                     newestList = next;
                 }
+            }
+            if (mayKeepLostRounds && state.lacksHashBefore(firstReplacedRound)) {
+                firstReplacedRound = 1;
             }
             boolean isRepeated = answer.hasSection(Body.REPEAT);
             if (newestList == namedList

@@ -25,6 +25,7 @@ final class PhoneState implements Closeable {
     private static final int MAX_UNCHECKED_COUNT = 32;
     private static final String LIST_COPY_NAME = "newest_server_list";
     private static final String TICKET_COPY_NAME = "ticket_copy";
+    private static final String STATE_COPY_NAME = "state_copy";
     private static final Logger LOGGER = Logger.getLogger("org.tallynet.voter");
 
     /** The certificates of a receipt and of its round's result. */
@@ -44,6 +45,8 @@ final class PhoneState implements Closeable {
     private ServerList copiedList;
     /** It has a file of its own, which supplies the ticket if the state is damaged. */
     private byte[] copiedTicket;
+    /** The result of encodePosition for the copy that replaces a damaged state. */
+    private byte[] copiedPosition;
 
     ServerList serverList;
     /** It has addresses that worked, until one of the newest list has answered. */
@@ -99,10 +102,7 @@ final class PhoneState implements Closeable {
             state.copiedList = state.serverList; // the shipped one needs no copy
             byte[] networkId = state.serverList.networkId;
             state.readTicketCopy();
-            byte[] content = state.readUndamagedContent();
-            if (content != null) {
-                state.decodeFields(new RecordReader(content));
-            }
+            state.readFields(state.readStateCopy());
             if (!Arrays.equals(networkId, state.serverList.networkId)) {
                 throw new IOException(directory + " belongs to another network than serverList");
             }
@@ -114,18 +114,58 @@ final class PhoneState implements Closeable {
         }
     }
 
-    /** A damaged state counts as a lost one. The next save replaces it. */
-    private byte[] readUndamagedContent() throws IOException {
+    /** A damaged state counts as an old one, or as lost if {@code copy} is null. */
+    private void readFields(byte[] copy) throws IOException {
         try {
-            return file.readContent();
+            byte[] content = file.readContent();
+            if (content != null) {
+                decodeFields(new RecordReader(content));
+            }
         } catch (DurableFile.DamagedException damage) {
-            LOGGER.warning(damage.getMessage() + ", so the phone downloads all results again");
+            LOGGER.warning(damage.getMessage() + ", so the phone replaces it");
             Path path = directory.toPath().resolve("state");
             Files.copy(path, path.resolveSibling("state.damaged"), REPLACE_EXISTING);
-            ticket = copiedTicket;
+            if (copy != null) {
+                decodeFields(new RecordReader(copy));
+            } else {
+                ticket = copiedTicket;
+                serverList = serverList.selectInitialList();
+            }
             mayHaveVoted = true;
-            return null;
         }
+    }
+
+    private byte[] readStateCopy() {
+        try (DurableFile copy = DurableFile.open(directory, STATE_COPY_NAME)) {
+            byte[] content = copy.readContent();
+            if (content == null) return null;
+            PhoneState copied = new PhoneState(directory, copy);
+            copied.decodeFields(new RecordReader(content));
+            if (!Arrays.equals(copied.serverList.networkId, serverList.networkId)) return null;
+            copiedPosition = copied.encodePosition();
+            return content;
+        } catch (IOException error) {
+            return null; // the next save replaces it
+        }
+    }
+
+    private void writeStateCopy(byte[] content) {
+        byte[] position = encodePosition();
+        if (Arrays.equals(position, copiedPosition)) return;
+        try (DurableFile copy = DurableFile.open(directory, STATE_COPY_NAME)) {
+            copy.replaceContent(content);
+            copiedPosition = position;
+        } catch (IOException error) { // an older copy is valid too
+            LOGGER.warning("cannot write " + STATE_COPY_NAME + ": " + error.getMessage());
+        }
+    }
+
+    /** The copy of the state is written when one of these changes: about once in a round. */
+    private byte[] encodePosition() {
+        RecordWriter writer = new RecordWriter();
+        byte[] certificate = finalResult == null ? null : finalResult.certificate;
+        writeOptional(writer, ticket, serverList.statement, certificate, contradiction);
+        return writer.toBytes();
     }
 
     private void readTicketCopy() {
@@ -183,6 +223,11 @@ final class PhoneState implements Closeable {
     boolean hasOtherHash(int roundNumber, byte[] decisionHash) {
         byte[] prefix = findHashPrefix(roundNumber);
         return prefix != null && !Arrays.equals(prefix, Arrays.copyOf(decisionHash, prefix.length));
+    }
+
+    /** Returns whether discardRounds would leave a last final round without any hash to compare. */
+    boolean lacksHashBefore(int firstRound) {
+        return lastFinalRound >= firstRound && hashPrefixes.headMap(firstRound).isEmpty();
     }
 
     /** Returns the held result that {@code result} contradicts, or null. */
@@ -305,7 +350,9 @@ final class PhoneState implements Closeable {
             writeOptional(writer, unchecked.receipt, unchecked.result);
         }
         writer.writeByte(mayHaveVoted ? 1 : 0);
-        file.replaceContent(writer.toBytes());
+        byte[] content = writer.toBytes();
+        file.replaceContent(content);
+        writeStateCopy(content);
         writeTicketCopy();
         writeListCopy();
     }

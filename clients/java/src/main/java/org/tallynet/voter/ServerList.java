@@ -14,6 +14,7 @@ import java.util.Set;
 final class ServerList {
     private static final int OPERATOR_SIGNER = 0;
     private static final int MIN_LINEAGE_SIZE = 12;
+    private static final int HEADER_SIZE = 8 + RecordReader.DIGEST_SIZE; // context and network_id
 
     static final class Server {
         final int index;
@@ -142,6 +143,20 @@ final class ServerList {
     int findFirstReplacedRound() {
         int firstRound = firstReplacedRound > 0 ? firstReplacedRound : Integer.MAX_VALUE;
         return replacements.stream().map(Map.Entry::getValue).reduce(firstRound, Math::min);
+    }
+
+    /** Returns whether a predecessor may replace rounds that this list does not name. */
+    boolean mayOmitReplacements() {
+        return issueTime == 0 && sequence > 2;
+    }
+
+    /** Returns this list, or a substitute for list 1, from which a phone follows all others. */
+    ServerList selectInitialList() throws FormatException {
+        if (!mayOmitReplacements()) return this;
+        RecordWriter writer = new RecordWriter().writeBytes(Arrays.copyOf(statement, HEADER_SIZE));
+        int offset = writer.writeInteger(1).writeBytes(operatorKey).writeInteger(0).toBytes().length;
+        return new ServerList(
+                writer.writeBytes(Arrays.copyOfRange(statement, offset, statement.length)).toBytes());
     }
 
     private ServerList verifySignature(Signed signed) throws FormatException {
