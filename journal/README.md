@@ -685,6 +685,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [pages-2, pages-4: a phone had no traffic counters, and no dashboard](bugs/pages-2-phones-report-no-traffic.md)
 - [pages-3, 6 and 8: smaller errors of the dashboard and of `cluster status`](bugs/pages-3-misleading-dashboard.md)
 - [pages-5: a restart hid a stall for a whole period](bugs/pages-5-restart-hides-a-stall.md)
+- [phones-1: `learn visit` renamed a file that is no checkpoint](bugs/phones-1-other-file-taken-for-a-checkpoint.md)
+- [phones-2: `learn visit` passed a round on one server's `labels_lost`](bugs/phones-2-one-server-declares-labels-lost.md)
+- [phones-3 and phones-4: a repaired state forgot the phone's chain](bugs/phones-3-repaired-state-forgets-its-chain.md)
+- [phones-5 and phones-6: what a state of 0.3.0 does not record](bugs/phones-5-old-state-keeps-rounds-of-a-lost-list.md)
 - [phonetest-1: phones stayed with one gateway of a shared name](bugs/phonetest-1-shared-name-pins-one-gateway.md)
 - [phonetest-2 to 4: further server lists that strand a phone](bugs/phonetest-2-lists-that-strand-a-phone.md)
 - [pilot-1: new phones that ship the announced task stop the rounds](bugs/pilot-1-new-phones-with-the-announced-task.md)
