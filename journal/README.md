@@ -6,6 +6,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 
 ## Decisions
 
+- [The tolerated loss while servers are absent](decisions/absent-servers.md)
 - [Keyboards abstain below their minimum](decisions/abstention-below-the-minimum.md)
 - [A phone whose address changes](decisions/address-changes.md)
 - [Where a round's time goes after the stalls](decisions/after-the-stalls.md)
@@ -452,6 +453,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [history-8, clients-7: a running phone kept the attempt and the proof of a replaced chain](bugs/history-8-attempt-of-a-replaced-chain.md)
 - [history-9: `already_voted` became `round_closed`](bugs/history-9-already-voted-becomes-round-closed.md)
 - [history-10: a step of the time of day caused or hid a stall](bugs/history-10-clock-step-falsifies-health.md)
+- [keepers-1: absent servers reduced the tolerated loss](bugs/keepers-1-absent-servers-reduce-the-tolerated-loss.md)
+- [keepers-2: at cluster version 7, a server that is no keeper erased the last votes](bugs/keepers-2-former-keeper-erases-at-version-7.md)
 - [known-1: `keys submit` called a pending settings order applied](bugs/known-1-submit-calls-a-pending-order-applied.md)
 - [known-2: a phone never synced its copied directory](bugs/known-2-phone-syncs-no-copied-key.md)
 - [known-3: `learn export` printed a distilled row without any label](bugs/known-3-export-prints-distilled-without-labels.md)

@@ -4,5 +4,5 @@
 - **Symptom:** Three of 8 servers, among 17 peers, stopped as a round ended, and stayed down for 11 minutes. The other five lost their disks. The three returned and erased their votes, and the tally was lost.
 - **Cause:** That fix skipped its check on a server that lacks nothing of its share. After a long absence, a server is no keeper, and so has an empty share.
 - **Fix:** The check is skipped only if the server also has the sum's manifest.
-- **Limit:** At cluster version 7, which has no inventories, such a server still erases.
+- **Limit:** At cluster version 7, which has no inventories, such a server still erased, until [keepers-2](keepers-2-former-keeper-erases-at-version-7.md).
 - **Test:** `test_server_that_is_no_longer_a_keeper_keeps_the_last_votes` in `tests/simulation/test_restored_sums.py`.

@@ -143,3 +143,13 @@ A second reader, a model, read the changes since `305bf615` that have no verdict
 
 `test_voting_server_that_reaches_only_phones_counts_the_votes_of_the_others` required the abort that the fix of retest-24 removes. It now runs with a forced abort, with its old assertions, and without one.
 A second reader, a model, accepted that by reading. It noted that the sibling test no longer covered a heal after that abort, so the sibling now has the forced abort too.
+
+## With the loss among all servers
+
+These asserted the null status that [keepers-1](../bugs/keepers-1-absent-servers-reduce-the-tolerated-loss.md) showed to be wrong.
+
+| check | change |
+| --- | --- |
+| `test_disks_of_stopped_servers_are_replaced_while_the_status_permits`, and the same for keepers | Among 16 peers, the status permits 1 wipe of 3 servers, and 2 of 5; before, 2 and 4. The test of the keepers reads the status 2 s earlier too, since a stale suspicion now counts until a read has it pinged. |
+| Four tests that end in `leaves_no_round_unrepaired` or `leaves_no_final_round_unrepaired` | With one of three servers stopped among 12 peers, they required a null status. They now require that no running peer reports a round for another cause, and three of them that the stopped server is reported. |
+| `needs_offline_server`, which excuses a missing round in the simulator's maintenance | It counts the loss among all registered servers. |

@@ -16,7 +16,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 
 | lead | what is known |
 | --- | --- |
-| Servers that have been absent for over 10 minutes use up the tolerated loss. | Seen on real processes in the runs of [retest-41](../bugs/retest-41-former-keeper-erases-the-last-votes.md): with 3 of 8 servers absent, the other five reported a null `first_missing_round`, and their loss, 30% of the peers, took a later round's tally. The guarantees' table of the status allows that, but their sentence on a stored tally has no such condition. |
 | Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
 | `learn visit` takes one server's `labels_lost` as final. | That answer needs the reply of every server, but an outbound-only peer can bring the labels back later. The learner never reads that round again. |
 | Under partial links, a round lacks the votes of fully connected peers. | Seen twice with a straggler timeout of 10 s, and not traced. |

@@ -30,7 +30,7 @@ It counts the actual holders of each cell, and uses a margin only where the loss
 | Only fewer slices | 400 equally fast servers among 1,000 peers need 5 slices of 100, and cells of 72 have no solution. Two cells of 200 need 23. |
 | Thin holders before larger cells | Built first. A fleet of 60 with cells of 12 then had no spare server, and one failure caused a rebalance. |
 | A loss that takes only servers, also with several cells | Not promised, and `live_fleet` would go from 26 slices to about 17. |
-| Limit the loss by the registered servers also while some are down | Three servers with one stopped would report a missing round for ever. The manual limits it by the reachable ones, and a returned server knows that it runs. |
+| Limit the loss by the registered servers also while some are down | Three servers with one stopped would report a missing round for ever. The manual limits it by the reachable ones, and a returned server knows that it runs. That verdict was wrong, and is [reversed](absent-servers.md). |
 | A checkpoint for every returned server | One in each round with dropouts. |
 | A checkpoint for every long-absent server of a group of up to 32 | Built first. It interrupted a network whose 7 whole copies were enough. |
 | 5 standard deviations for a random loss too | The reference fleet would go from 50 slices to 49. It has 4, which changes only cells of a few dozen holders or fewer. |

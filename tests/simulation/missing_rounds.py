@@ -15,3 +15,9 @@ def check_round_stays_missing(simulation, peers, seconds, summed_voter=None):
         simulation.scheduler.advance_time(0.5)
         if summed_voter is None or summed_voter not in simulation.chain.epoch.ledger.summed_voters:
             assert is_round_missing(simulation, peers)
+
+
+def list_unrepaired_rounds(simulation):
+    """Return the rounds that running peers report for another cause than an unreachable server."""
+    rounds = {item.peer.requests.find_unrepaired_round() for item in simulation.list_processes()}
+    return sorted(rounds - {None})

@@ -84,10 +84,10 @@ def check_tally_is_stored(simulation, servers):
     read_tally(simulation, servers[0], 1)
 
 
-def start_servers(server_count, outbound_count=0, seed=0):
+def start_servers(server_count, outbound_count=0, seed=0, **settings):
     indices = range(server_count + outbound_count)
     members = [build_member(index, accepts_inbound=index < server_count) for index in indices]
-    simulation = start_network(members, FIXED_RATES, seed, straggler_timeout_seconds=20)
+    simulation = start_network(members, FIXED_RATES, seed, straggler_timeout_seconds=20, **settings)
     return simulation, list(range(server_count)), list(indices)
 
 
@@ -367,9 +367,10 @@ def test_absent_server_keeps_its_votes_if_the_sum_is_lost_with_the_other_disks(
     check_tally_is_stored(simulation, servers)
 
 
-def test_server_that_is_no_longer_a_keeper_keeps_the_last_votes():
-    """retest-41."""
-    simulation, servers, peers = start_servers(8, 9)
+@pytest.mark.parametrize("version", [7, 8])
+def test_server_that_is_no_longer_a_keeper_keeps_the_last_votes(version):
+    """retest-41, and keepers-2 at cluster version 7, which voids no sum before the upgrade."""
+    simulation, servers, peers = start_servers(8, 9, cluster_version=version)
     status = get_status(simulation, 0)
     absent = [p for p in servers if p not in (status.proposer, status.cell_leader)][:3]
     run_round(simulation, peers)
@@ -384,6 +385,9 @@ def test_server_that_is_no_longer_a_keeper_keeps_the_last_votes():
 
     simulation.start_peers(servers)
     simulation.scheduler.advance_time(3 * TIMEOUT_SECONDS)
+    if version == 7:
+        assert all(has_votes(simulation, server) for server in absent)
+        return
 
     read_tally(simulation, absent[0], 1)  # only the lost disks had the later rounds
     assert 1 not in simulation.nodes[absent[0]].process.peer.requests.list_lost_rounds()[1]

@@ -30,7 +30,7 @@ DETECTION_SECONDS = 60  # a new heartbeat root, and its timeout
 @pytest.mark.parametrize("is_reversed", [False, True])
 @pytest.mark.parametrize(
     ("server_count", "holders_per_cell", "permitted_count"),
-    [(2, 96, 1), (3, 96, 2), (5, 96, 4), (16, 3, 1)],
+    [(2, 96, 1), (3, 96, 1), (5, 96, 2), (16, 3, 1)],
 )
 def test_disks_of_stopped_servers_are_replaced_while_the_status_permits(
     server_count, holders_per_cell, permitted_count, is_reversed, unrecorded_sums

@@ -299,7 +299,7 @@ def test_only_a_long_absence_moves_shares(absence_seconds, is_moved, monkeypatch
         read_tallies(simulation, 39)
 
 
-@pytest.mark.parametrize(("server_count", "permitted_count"), [(2, 1), (5, 4), (12, 6)])
+@pytest.mark.parametrize(("server_count", "permitted_count"), [(2, 1), (5, 2), (12, 6)])
 def test_disks_of_stopped_keepers_are_replaced_while_the_status_permits(
     server_count, permitted_count
 ):
@@ -308,6 +308,8 @@ def test_disks_of_stopped_keepers_are_replaced_while_the_status_permits(
         simulation.wipe_peer(len(wiped))
         wiped.append(len(wiped))
         simulation.scheduler.advance_time(DETECTION_SECONDS)
+        list_missing_rounds(simulation)  # a status request starts the pings of stale suspects
+        simulation.scheduler.advance_time(2)
     assert len(wiped) == permitted_count
 
     start_peers(simulation, wiped)

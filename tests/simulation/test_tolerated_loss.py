@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from itertools import combinations
 from random import Random
 
 import pytest
@@ -16,7 +17,7 @@ from tallynet.simulation.scenario import build_member
 from tallynet.simulation.stored_sums import read_blob_indices
 from tallynet.tally.vote_fragments import iterate_encodings
 from tests.loss_oracle import draw_absent_servers, draw_roster, list_losses
-from tests.simulation.missing_rounds import is_round_missing
+from tests.simulation.missing_rounds import check_round_stays_missing, is_round_missing
 from tests.simulation.support import (
     FIXED_RATES,
     admit_votes,
@@ -273,6 +274,52 @@ def test_large_group_of_keepers_counts_a_cohort_by_its_share_of_the_present(vers
         assert is_round_missing(simulation, voters)
     else:
         check_status(simulation, members, {1: voters})
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize("absence_seconds", [0, 700])
+@pytest.mark.parametrize(
+    ("server_count", "outbound_only_count", "absent_count"), [(8, 9, 3), (3, 9, 1)]
+)
+def test_round_is_missing_while_the_loss_can_take_every_reachable_server(
+    server_count, outbound_only_count, absent_count, absence_seconds, version, monkeypatch
+):
+    """keepers-1. The absent servers have no part of the round, and do not reduce the loss."""
+    members = build_members(server_count, outbound_only_count)
+    simulation = start_fleet(members, monkeypatch, version)
+    voters = run_outage(simulation, range(absent_count), absence_seconds)
+    check_round_stays_missing(simulation, voters, 30)
+
+    start_peers(simulation, range(absent_count))
+    check_status(simulation, members, {1: voters})
+
+
+def test_open_round_is_missing_while_its_layout_needs_an_absent_server(monkeypatch):
+    """keepers-1. The loss takes 9 of 12 servers, and only 9 are holders. No sum is recorded."""
+    members = build_members(12, 18)
+    simulation = start_fleet(members, monkeypatch)
+    simulation.stop_peers(absent := [9, 10, 11])
+    simulation.scheduler.advance_time(DETECTION_SECONDS)
+    request_checkpoint(simulation)
+    admit_votes(simulation, [29])
+    check_round_stays_missing(simulation, list_running_peers(simulation), 30)
+
+    start_peers(simulation, absent)
+    check_status(simulation, members, {1: [29]})
+
+
+@pytest.mark.parametrize("absence_seconds", [0, 700])
+@pytest.mark.parametrize("absent_count", [1, 3])
+def test_tally_of_an_outage_survives_the_loss_among_all_servers(
+    absent_count, absence_seconds, monkeypatch
+):
+    """keepers-1. The loss takes 12 of the 16 servers, none of which is absent."""
+    simulation = start_fleet(build_members(16, 24), monkeypatch)
+    run_outage(simulation, range(absent_count), absence_seconds)
+    simulation.wait_until(lambda: simulation.chain.get_ledger(1).sum, REPAIR_SECONDS, "the sum")
+
+    for survivors in combinations(range(absent_count, 16), 4 - absent_count):
+        assert read_blob_indices(simulation, simulation.chain.get_ledger(1).sum, survivors)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-5: whole copies always count")

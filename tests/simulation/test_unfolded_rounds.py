@@ -8,6 +8,7 @@ from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.maintenance import start_servers_and_phones
+from tests.simulation.missing_rounds import list_unrepaired_rounds
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
@@ -124,7 +125,7 @@ def test_decision_lists_a_holder_that_has_missed_votes(is_restarted, unrecorded_
     check_missing_until_return(simulation, [3], unrecorded_sums)
 
 
-def test_restart_after_the_folds_leaves_no_final_round_missing(unrecorded_sums):
+def test_restart_after_the_folds_leaves_no_final_round_unrepaired(unrecorded_sums):
     simulation = start_with_final_rounds(3, stopped_servers=[1, 2])
     start_peers(simulation, [1, 2])
     unrecorded_sums()
@@ -132,23 +133,24 @@ def test_restart_after_the_folds_leaves_no_final_round_missing(unrecorded_sums):
     simulation.stop_peers([0, 2])
     simulation.start_peers([0])
     simulation.scheduler.advance_time(60)
-    assert get_status(simulation, 0).first_missing_round in (None, simulation.last_final_round + 1)
+    assert list_unrepaired_rounds(simulation) in ([], [simulation.last_final_round + 1])
 
 
-def test_server_that_fails_after_its_repair_leaves_no_round_missing(unrecorded_sums):
+def test_server_that_fails_after_its_repair_leaves_no_round_unrepaired(unrecorded_sums):
     simulation = start_with_final_rounds(3, stopped_servers=[1, 2])
     start_peers(simulation, [1, 2])
     unrecorded_sums()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     simulation.stop_peers([2])
     simulation.scheduler.advance_time(60)
-    assert get_status(simulation, 0).first_missing_round is None
+    assert not list_unrepaired_rounds(simulation)
+    assert get_status(simulation, 0).first_missing_round == 1  # the loss can take servers 0 and 1
 
     simulation.stop_peers([0])
     simulation.start_peers([0])
     simulation.scheduler.advance_time(60)
     # A restarted holder needs server 2 for the log of the open round, but for no final one.
-    assert get_status(simulation, 0).first_missing_round in (None, simulation.last_final_round + 1)
+    assert list_unrepaired_rounds(simulation) in ([], [simulation.last_final_round + 1])
 
 
 def test_over_a_twelfth_of_a_large_cell_fails_during_the_repair_of_new_disks(unrecorded_sums):

@@ -9,7 +9,11 @@ from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.redundancy import wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.maintenance import start_servers_and_phones
-from tests.simulation.missing_rounds import check_round_stays_missing, is_round_missing
+from tests.simulation.missing_rounds import (
+    check_round_stays_missing,
+    is_round_missing,
+    list_unrepaired_rounds,
+)
 from tests.simulation.outages import ABSENT_SERVERS, PHONES, SERVERS, VOTER, lose_disks
 from tests.simulation.removals import submit_removals, wait_for_removal
 from tests.simulation.support import (
@@ -85,12 +89,13 @@ def test_vote_that_is_lost_with_its_only_holder_leaves_no_round_missing(is_remov
     wait_for_shares(simulation, TIMEOUT_SECONDS)
 
 
-def test_old_holder_that_stops_after_the_fold_leaves_no_round_missing():
+def test_old_holder_that_stops_after_the_fold_leaves_no_round_unrepaired():
     simulation = start_fold()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     simulation.stop_peers([0])
     simulation.scheduler.advance_time(60)
-    assert not is_round_missing(simulation, list_running_peers(simulation))
+    assert not list_unrepaired_rounds(simulation)
+    assert is_round_missing(simulation, list_running_peers(simulation))  # the loss takes 2 servers
 
 
 def abort_by_joins(server_count, join_count, holders_per_cell, voter_offset=0):

@@ -107,14 +107,14 @@ def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
     else:
         return False
     epochs = map(chain.get_epoch, chain.list_attempt_heights(round_number, attempt))
-    server_count = len(running.intersection(chain.epoch.layout.repairers))
-    loss_count = min(_count_fleet_losses(simulation), max(1, server_count * 3 // 4))
+    loss_count = _count_registered_losses(simulation)
+    is_loss_raised = loss_count > _count_fleet_losses(simulation)  # by the absent servers
     for cell in (cell for epoch in epochs for cell in epoch.layout.cells):
         peers = cell.holders
         loads = sorted(Counter(peer for peer in peers if peer in running).values(), reverse=True)
         # A vote can be admitted without a twelfth of its fragments.
         surviving_count = sum(loads[loss_count + len(cell.holders) // 12 :])
-        if not running.issuperset(peers) and surviving_count < cell.slice_count:
+        if (is_loss_raised or not running.issuperset(peers)) and surviving_count < cell.slice_count:
             return True
     return False
 
@@ -122,9 +122,18 @@ def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
 def _needs_offline_keeper(simulation: Simulation, running: set[int]) -> bool:
     shares = simulation.chain.get_keeper_shares()
     loads = sorted(len(shares[peer]) for peer in running.intersection(shares))
-    surviving = loads[: len(loads) - max(1, _count_group_losses(simulation, len(loads)))]
+    loss_count = max(1, _count_group_losses(simulation, len(loads)))
+    if len(servers := simulation.chain.epoch.registry.servers) <= MAX_SMALL_GROUP_SIZE:
+        loss_count = _count_registered_losses(simulation)
+    surviving = loads[: max(0, len(loads) - loss_count)]
     required_count = 1 if WHOLE in shares.values() else DATA_FRAGMENT_COUNT
-    return len(loads) < len(shares) and sum(surviving) < required_count
+    return not running.issuperset(servers) and sum(surviving) < required_count
+
+
+def _count_registered_losses(simulation: Simulation) -> int:
+    """Return how many servers the tolerated loss can take, however many others are stopped."""
+    registry = simulation.chain.epoch.registry
+    return max(1, min(len(registry.acceptors) * 3 // 10, len(registry.servers) * 3 // 4))
 
 
 def _count_losses(simulation: Simulation, old_cell_count: int) -> int:

@@ -56,13 +56,13 @@ def find_required_keepers(history: History) -> PeerSet:
 def find_essential_keepers(history: History, silent: PeerSet) -> PeerSet:
     """Return the silent keepers if the others lack full redundancy.
 
-    A server that is no keeper may have returned, which raises the loss.
+    The loss is that among all servers: one that is silent or absent does not reduce it.
     """
     keepers = get_current_keepers(history)
     if not (peers := silent & PeerSet.from_indices(keepers.shares)):
         return NO_PEERS
-    running = get_remaining_servers(history) - find_required_keepers(history) - silent
-    return NO_PEERS if _survives_loss(history, keepers, max(2, len(running)), silent) else peers
+    server_count = max(2, len(get_remaining_servers(history)))
+    return NO_PEERS if _survives_loss(history, keepers, server_count, silent) else peers
 
 
 def is_storage_majority(history: History, keeper_count: int) -> bool:
@@ -71,12 +71,11 @@ def is_storage_majority(history: History, keeper_count: int) -> bool:
 
 
 def has_too_few_keepers(history: History) -> bool:
-    """In cluster version 7, a large group ignores that absences concentrate the loss on it."""
-    if not history.recorded_sums or history.epoch.settings.cluster_version >= VERSION_8:
+    """Return whether the recorded sums lack full redundancy without the long-absent servers."""
+    if not history.recorded_sums:
         return False
-    keepers = get_current_keepers(history)
-    is_reduced = keepers.servers != get_remaining_servers(history)
-    return is_reduced and not _survives_loss(history, keepers, len(keepers.servers))
+    servers, keepers = get_remaining_servers(history), get_current_keepers(history)
+    return keepers.servers != servers and not _survives_loss(history, keepers, len(servers))
 
 
 def _allows_removal(history: History, keepers: Keepers) -> bool:
@@ -102,9 +101,14 @@ def _survives_loss(
 
 
 def _build_group(history: History, servers: PeerSet) -> Keepers:
-    epoch = history.epoch
-    exposed = servers if epoch.settings.cluster_version >= VERSION_8 else epoch.registry.servers
-    return build_keepers(servers, compute_keeper_loss(epoch.registry, exposed))
+    registry = history.epoch.registry
+    if history.epoch.settings.cluster_version < VERSION_8:
+        return build_keepers(servers, compute_keeper_loss(registry, registry.servers))
+    loss = compute_keeper_loss(registry, servers)
+    if (server_count := len(get_remaining_servers(history))) <= MAX_SMALL_GROUP_SIZE:
+        lost_count = count_lost_servers(len(registry.acceptors), server_count)
+        loss = loss._replace(fixed_server_count=lost_count)
+    return build_keepers(servers, loss)
 
 
 def has_server_majority(history: History, peers: PeerSet) -> bool:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import cached_property
 
 from tallynet.consensus.quorum import AcceptorStatus
-from tallynet.protocol.chain.current_keepers import find_required_keepers, has_too_few_keepers
+from tallynet.protocol.chain.current_keepers import find_required_keepers
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.placement.redundancy import (
     find_required_servers,
@@ -57,7 +57,7 @@ class RedundancyCheck:
         if self._index not in layout.fleet_rule.servers:
             return False
         is_only_holder = len(layout.repairers) == 1 and bool(find_required_servers(layout))
-        return self._is_required or is_only_holder or has_too_few_keepers(self._history)
+        return self._is_required or is_only_holder
 
     def _check_unused_servers(self) -> bool:
         """Only the root of the heartbeats can tell how many of the absent servers have returned.

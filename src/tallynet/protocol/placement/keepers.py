@@ -38,6 +38,8 @@ class KeeperLoss(NamedTuple):
 
     acceptor_count: int
     server_percent: int  # what it takes of the servers at most, as one cohort or the fastest peers
+    # If not 0, it takes any this many servers of a small group, however many are absent.
+    fixed_server_count: int = 0
 
     @property
     def peer_count(self) -> int:
@@ -98,7 +100,10 @@ class Keepers:
 def _plan_group(server_count: int, loss: KeeperLoss) -> tuple[int, int]:
     """Return the number of keepers, and the number of fragments in a share."""
     if server_count <= MAX_SMALL_GROUP_SIZE:
-        return server_count, math.ceil(DATA_FRAGMENT_COUNT / max(1, math.ceil(server_count / 4)))
+        required_count = max(1, math.ceil(server_count / 4))
+        if server_count > loss.fixed_server_count:  # otherwise no share size survives it
+            required_count = min(required_count, server_count - loss.fixed_server_count)
+        return server_count, math.ceil(DATA_FRAGMENT_COUNT / required_count)
     populations = (
         (loss.acceptor_count, loss.peer_count),
         (server_count, loss.count_lost_servers(server_count)),
@@ -135,7 +140,8 @@ def _compute_loss_probability(
 
 def _assign_indices(peers: Sequence[int], share_size: int, initial: Shares) -> Shares:
     """Extend the `initial` share of each peer by its first free indices, up to `share_size`."""
-    if len(peers) <= MAX_WHOLE_COPY_COUNT:
+    has_enough_indices = len(peers) * share_size <= len(FRAGMENT_INDICES)
+    if len(peers) <= MAX_WHOLE_COPY_COUNT or not has_enough_indices or WHOLE in initial.values():
         return dict.fromkeys(peers, WHOLE)
     shares = {peer: initial.get(peer, b"") for peer in peers}
     used = set(b"".join(shares.values()))

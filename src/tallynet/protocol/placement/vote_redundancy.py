@@ -33,7 +33,8 @@ class VoteRedundancy:
         servers, acceptors = placement.servers - layout.leaving, placement.registry.acceptors
         self._members = placement.registry.table
         self._present = servers & recently_reachable  # those that count as having their disks
-        self._running = servers - find_required_servers(layout)  # those report their own return
+        # For those, `SilentServers` reports every round that has unsummed votes.
+        self._server_count = len(servers - find_required_servers(layout))
         self._reachable_count = len((acceptors - layout.leaving) & layout.reachable)
         self._cell_count = placement.cell_count
         # As if all of `_present` were reachable.
@@ -42,9 +43,8 @@ class VoteRedundancy:
 
     def find_weak_cell(self, stored: HolderSets, silent: PeerSet = NO_PEERS) -> PeerSet | None:
         """Return the holders of a cell that lacks full redundancy without `silent`, if any."""
-        # The disk of the last server that answers can be lost too.
-        running_count = max(len(self._running - silent), min(2, len(self._running)))
-        loss = build_tolerated_loss(self._members, present := self._present - silent, running_count)
+        present = self._present - silent
+        loss = build_tolerated_loss(self._members, present, self._server_count)
         for holders in stored.cells.values():
             available = (holders & present) - stored.absent
             count = self._count_survivors(loss, available, len(holders), stored.cell_count)

@@ -77,9 +77,9 @@ class SumRepair(Backfill):
         return min(self._sums, default=number)
 
     def has_share(self, round_number: int) -> bool:
-        """It is True on a server that is no keeper."""
+        """It is False on a server that is no keeper."""
         self.handle_decisions()  # the erasure precedes the repair
-        return self._has_round(round_number)
+        return round_number in self._sums and self._has_round(round_number)
 
     def _get_stop_round(self) -> int:
         return max(self._sums, default=0) + 1

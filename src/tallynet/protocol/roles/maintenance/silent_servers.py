@@ -1,4 +1,4 @@
-"""The rounds that have full redundancy only if an unreachable server still has its disk.
+"""The rounds that lack full redundancy without the servers that are unreachable or absent.
 
 No peer can tell whether the disk of a stopped server has been replaced. A server notices those
 whose connections fail, and the root of the heartbeats notices all. Only the status depends on this.
@@ -8,11 +8,12 @@ import math
 from collections.abc import Callable
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.chain.current_keepers import find_essential_keepers
+from tallynet.protocol.chain.current_keepers import find_essential_keepers, has_too_few_keepers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.request import PendingRequest
+from tallynet.protocol.placement.redundancy import find_required_servers
 from tallynet.protocol.roles.maintenance.unsummed_votes import UnsummedVotes
 
 # In one check. After a mass dropout, every server would otherwise dial dozens during the round.
@@ -44,6 +45,7 @@ class SilentServers:
         self._pinged = NO_PEERS  # the suspected servers whose answers the last check awaited
         # The silent servers, and the result of `_find_dependent_round` for them.
         self._cache: tuple[PeerSet, tuple[int | None, PeerSet]] | None = None
+        self._exposed_rounds: list[int] | None = None  # of `_list_exposed_rounds`, at this height
 
     @property
     def peers(self) -> PeerSet:
@@ -53,11 +55,15 @@ class SilentServers:
     def find_missing_round(self) -> int | None:
         """Only a server reports one: no other peer pings the servers that it suspects."""
         self._demand_time = self._read_time = self._clock.now
-        is_server = self._history.epoch.is_server(self._index)
-        return self._get_dependent_round()[0] if is_server else None
+        if not self._history.epoch.is_server(self._index):
+            return None
+        if self._exposed_rounds is None:
+            self._exposed_rounds = self._list_exposed_rounds()
+        rounds = (self._get_dependent_round()[0], *self._exposed_rounds)
+        return min(filter(None, rounds), default=None)
 
     def handle_decisions(self) -> None:
-        self._cache = None
+        self._cache = self._exposed_rounds = None
 
     def check_timeouts(self, is_voting: bool) -> None:
         """Ping the servers on which a round depends: in an idle network, no other message ends a
@@ -89,6 +95,14 @@ class SilentServers:
             self._clock.schedule_check(self._check_time)
             if self._request.is_due(peer, peer):
                 self._detector.send_ping(peer)
+
+    def _list_exposed_rounds(self) -> list[int]:
+        """Return the rounds whose keepers or holders need servers that a decision has missed."""
+        history = self._history
+        rounds = list(history.recorded_sums) if has_too_few_keepers(history) else []
+        if find_required_servers(history.epoch.layout):
+            rounds += [*self._votes.list_rounds_before(history.height), history.epoch.round_number]
+        return rounds
 
     def _get_dependent_round(self) -> tuple[int | None, PeerSet]:
         silent = self.peers

@@ -127,9 +127,7 @@ class SumChecks:
         registry = self._history.epoch.registry
         if (count := len(registry.servers)) > MAX_SMALL_GROUP_SIZE:
             return False
-        # A long absence ends a server's share, so it then lacks nothing, and yet has no blob.
-        has_manifest = stored.manifest_hash in self._blobs.store.list_indices(stored.round_number)
-        if has_manifest and self._has_share(stored.round_number):
+        if self._has_share(stored.round_number):
             return False
         keepers = registry.servers & self._history.get_decision(height).reachable
         other_count = len(keepers) - (self._index in keepers)
