@@ -367,12 +367,16 @@ class Client:
 
     def read_task_file(self, file_digest: str, timeout: float = 60.0) -> bytes:
         """Return the file of a published task. `timeout` is for the peer's own download."""
-        content, path = bytearray(), f"/v1/tasks/{file_digest}"
-        while part := self._fetch_result(path, bytes, offset=len(content), timeout=timeout):
+        content = bytearray()
+        while part := self.read_task_part(file_digest, len(content), timeout):
             content += part
         if hashlib.sha256(content).hexdigest() != file_digest.lower():
             raise InvalidResponseError(f"the file from {self.api_url} has another SHA-256")
         return bytes(content)
+
+    def read_task_part(self, file_digest: str, offset: int, timeout: float = 60.0) -> bytes:
+        """Return unverified bytes of that file from `offset` on; none at its end."""
+        return self._fetch_result(f"/v1/tasks/{file_digest}", bytes, offset=offset, timeout=timeout)
 
     def upload_task_file(self, content: bytes) -> None:
         """Give a server the file of a task, or the rest of it. An order then publishes it."""

@@ -69,6 +69,9 @@ class KeyboardFleet:
 
     def publish_task(self, name):
         self.run_order("task", "publish", self.get_task_path(name))
+        self.wait_for_announced_file()
+
+    def wait_for_announced_file(self):
         if announced := self.client.get_settings().announced_task:
             for client in self.network.clients.values():
                 wait_until(lambda client=client: client.get_settings().announced_task == announced)

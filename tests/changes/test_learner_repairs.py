@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from tallynet.cluster.task_orders import publish_task
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import STORED_TOKENIZERS
 from tallynet.learning.task_tracker import locate_task_file
@@ -47,6 +48,30 @@ def test_keyboards_without_spelling_abstain_until_the_minimum_is_raised(tmp_path
         fleet.finish_round(votes)
 
         assert all(vote.max() >= 0 for vote in (*withheld.values(), *votes.values()))
+
+
+@pytest.mark.parametrize("changes", [{"minimum_label_votes": 4}, {"probe_count": 100}], ids=str)
+def test_phones_are_not_ready_for_a_task_on_which_they_cannot_vote(
+    keyboard_fleet, java_command, changes
+):
+    """phones-7. The `task publish` of release 0.3.0 checks neither value."""
+    fleet, task = keyboard_fleet, keyboard_fleet.tasks["B"]
+    (phone := fleet.create_java_device(java_command)).enroll()
+    minimum = changes.get("minimum_label_votes", task.minimum_label_votes)
+    content = msgspec.structs.replace(task._content, minimum_label_votes=minimum)
+    (task := KeyboardTask(msgspec.msgpack.encode(content), task.tokenizer, {})).write_file(
+        path := fleet.get_task_path("unusable")
+    )
+    order = {"minimum_label_votes": 1, "task_minimum_label_votes": msgspec.UNSET}
+    settings = msgspec.structs.replace(task.create_settings(), **changes | order)
+    publish_task(fleet.network.directory, fleet.client, settings, path.read_bytes(), 60)
+    fleet.wait_for_announced_file()
+    fleet.run_round(is_ready=False)
+
+    for _ in range(2):
+        fleet.run_round(phone, fleet.visitor, is_ready=False)
+
+    assert "0 of 6 voters" in str(fleet.client.get_settings())
 
 
 def test_learners_download_a_damaged_announced_task_again(keyboard_fleet):

@@ -80,21 +80,26 @@ def test_learning_visit_continues_after_a_flipped_bit(text_network, tmp_path, na
     assert path.read_bytes() != content
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "peer.json",
-        pytest.param(
-            "genesis.msgpack",
-            marks=pytest.mark.xfail(strict=True, reason="devices-5: a phone has one genesis"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("name", ["peer.json", "genesis.msgpack"])
 def test_learning_visit_votes_with_a_damaged_file_of_a_peer(text_network, name):
     text_network.start_servers(text_network.servers)
     run_learning_visit(text_network, 3)
     content = bytearray((path := text_network.get_path(3) / name).read_bytes())
     content[0] ^= 1
+    path.write_bytes(content)
+
+    assert "acknowledged" in run_learning_visit(text_network, 3)
+
+
+@pytest.mark.parametrize("has_ticket", [False, True])
+def test_learning_visit_votes_with_a_damaged_genesis_that_decodes(text_network, has_ticket):
+    """devices-5."""
+    text_network.start_servers(text_network.servers)
+    if not has_ticket:
+        (text_network.get_path(3) / "ticket.bin").unlink()
+    run_learning_visit(text_network, 3)
+    content = bytearray((path := text_network.get_path(3) / "genesis.msgpack").read_bytes())
+    content[-1] ^= 1
     path.write_bytes(content)
 
     assert "acknowledged" in run_learning_visit(text_network, 3)

@@ -159,3 +159,16 @@ def test_download_of_an_old_round_is_resumed(network, learner):
 
     assert [r.query.get("offset") for r in network.requests[1::2]] == [None, "15000", "30000"]
     assert np.array_equal(archive.read_labels(1).labels, network.labels[1].vector)
+
+
+def test_learner_confirms_before_it_fetches_old_rounds(network, learner):
+    """phones-9."""
+    phone, archive = learner
+    archive.get_path(2).unlink()
+    network.decide_round(4, is_final=False)
+    network.requests.clear()
+
+    phone.run_visit(archive)
+
+    assert [request.route for request in network.requests] == ["state", "confirmation", "state"]
+    assert archive.read_labels(2) is not None

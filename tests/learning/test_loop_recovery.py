@@ -174,6 +174,15 @@ def test_running_loop_waits_for_a_last_round_that_may_become_final_again(path, c
     assert learner.distilled_rounds == [1, 2, 3]
 
 
+def test_new_loop_waits_for_a_last_round_that_awaits_confirmations_again(path):
+    """clients4-3."""
+    store_rounds(path, 2)
+    peer = InMemoryPeer(last_final_round=1, unconfirmed_decision_count=1)
+    peer.get_record = Mock(side_effect=[NOT_FINAL, NOT_FINAL, peer.get_record(2)])
+
+    assert TrainingLoop(RecordingLearner(), TASK, peer, path).completed_round == 2
+
+
 def test_checkpoint_of_format_1_resumes_and_a_later_format_is_refused(path):
     store_rounds(path, 1)
     rewrite_header(path, format_version=1, decision_hash=None)

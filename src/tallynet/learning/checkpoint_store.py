@@ -99,6 +99,8 @@ class CheckpointStore:
                 # After a restart of all peers, the last round may take a moment to be final again.
                 self.check_chain(header, self._rounds.get_request_timeout())
             except (api.NotFinalError, api.RoundNotOpenError) as error:
+                if not self._rounds.is_round_undecided(header.round):
+                    raise  # it awaits confirmations, or the peer is catching up
                 raise self._describe_mismatch(header, "is not final on this peer") from error
 
         self._rounds.retry_round_request(header.round, check_history)

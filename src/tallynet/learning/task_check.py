@@ -2,12 +2,20 @@
 
 import logging
 
+from msgspec.structs import replace
+
 from tallynet import client as api
 from tallynet.errors import OperatorError
 from tallynet.learning.task import BaseTask
 from tallynet.protocol.genesis import Settings
 
 _logger = logging.getLogger(__name__)
+
+
+def add_averaged_count(settings: Settings, task: BaseTask) -> Settings:
+    """The certificate of a task does not have the number of its averaged probes."""
+    count = min(task.create_settings().averaged_probe_count, settings.probe_count)
+    return replace(settings, averaged_probe_count=count)
 
 
 def check_task(

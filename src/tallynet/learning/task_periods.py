@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from tallynet import client as api
 from tallynet.learning.round_client import RoundClient
+from tallynet.protocol.genesis import Settings
 
 
 class TaskPeriod(NamedTuple):
@@ -16,7 +17,7 @@ class TaskPeriod(NamedTuple):
 class TaskPeriods:
     def __init__(self, client: api.Client, rounds: RoundClient) -> None:
         self.periods = [TaskPeriod(1, rounds.first_status.task_digest)]  # each has another task
-        self.announced: TaskPeriod | None = None  # its first round is unknown
+        self.announced: Settings | None = None
         self._client = client
         self._rounds = rounds
         self._first_digest: str | None = None
@@ -29,13 +30,11 @@ class TaskPeriods:
         if self._first_digest is None:
             self._first_digest = self._fetch_settings(1).settings.task_digest
         answer = self._fetch_settings(status.last_final_round + 1)
-        self.periods, self.announced = [TaskPeriod(1, self._first_digest)], None
+        self.periods, self.announced = [TaskPeriod(1, self._first_digest)], answer.announced_task
         for order in answer.orders:
             digest, file_digest = map(order.changes.get, ("task_digest", "task_file_digest"))
             if order.first_round and digest not in (None, self.periods[-1].task_digest):
                 self.periods.append(TaskPeriod(order.first_round, str(digest), str(file_digest)))
-        if (settings := answer.announced_task) is not None:
-            self.announced = TaskPeriod(0, settings.task_digest, str(settings.task_file_digest))
 
     def find_period(self, round_number: int) -> TaskPeriod:
         return next(item for item in reversed(self.periods) if item.first_round <= round_number)

@@ -23,6 +23,8 @@ from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Learner, MigratingLearner, ScheduledLearner, State
 from tallynet.learning.learner_calls import adapt_learner, wrap_learner_errors
 from tallynet.learning.task import BaseTask, Task
+from tallynet.learning.task_check import add_averaged_count, check_task
+from tallynet.protocol.genesis import Settings
 from tallynet.runtime.files import PUBLIC_FILE_MODE, is_existing_path, replace_file
 
 _NAME_LENGTH = 16
@@ -63,6 +65,7 @@ class TaskTracker:
         is_stored = self.can_migrate and is_existing_path(self._locate_file(task.compute_digest()))
         self._given_tasks = [] if is_stored else [task]
         self._is_file_valid: dict[str, bool] = {}  # by task digest, for the files that it has read
+        self._judged_settings: tuple[Settings, bool] | None = None  # by `can_vote_under`
 
     def has_task(self, task_digest: str) -> bool:
         """A damaged file counts as missing, so that `add_file` replaces it."""
@@ -76,6 +79,21 @@ class TaskTracker:
             except OperatorError as error:
                 _logger.warning("%s", error)
         return self._is_file_valid[task_digest]
+
+    def can_vote_under(self, settings: Settings, has_averaged_count: bool = True) -> bool:
+        """Return whether it has the task of `settings`, and a switch to them would not stop it."""
+        if not self.has_task(digest := settings.task_digest):
+            return False
+        if self._judged_settings is None or self._judged_settings[0] != settings:
+            try:
+                task = self._find_loaded_task(digest) or self._read_task(digest)
+                actual = settings if has_averaged_count else add_averaged_count(settings, task)
+                check_task(task, actual, last_final_round=1)
+                self._judged_settings = settings, True
+            except OperatorError as error:
+                _logger.warning("the learner is not ready, since after the switch: %s", error)
+                self._judged_settings = (settings, False) if self.has_task(digest) else None
+        return self._judged_settings is not None and self._judged_settings[1]
 
     def add_file(self, task_digest: str, content: bytes) -> None:
         """Store the file of a published task, or raise `UnusableTaskError`."""

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from tallynet import client as api
 from tallynet.errors import OperatorError
+from tallynet.learning.announced_task import AnnouncedTask
 from tallynet.learning.bridge import Mergeable, VoteLayout
 from tallynet.learning.checkpoint import lock_checkpoint, read_task_digest
 from tallynet.learning.checkpoint_store import ChainMismatchError, CheckpointStore
@@ -37,6 +38,9 @@ from tallynet.learning.task_tracker import TaskTracker, UnusableTaskError
 from tallynet.protocol.interface import RoundRecord
 from tallynet.runtime.files import is_existing_path
 from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
+
+# A download of the announced task delays the next vote by this time and one part, at most.
+DOWNLOAD_SECONDS_BETWEEN_ROUNDS = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -90,7 +94,7 @@ class TrainingLoop:
         self._rounds = RoundClient(client, timeout_seconds)
         self._status = self._rounds.first_status
         self._periods = TaskPeriods(client, self._rounds)
-        self._unusable_files: set[str] = set()
+        self._announced_task = AnnouncedTask(client, self._tasks, path)
         self._checked: tuple[BaseTask, int] | None = None  # a task, and the minimum of label votes
         self._may_vote = False  # under `_checked`; otherwise it abstains
         self._fetch_checkpoint_task(path)
@@ -223,21 +227,6 @@ class TrainingLoop:
         )
         self._tasks.add_file(period.task_digest, content)
 
-    def _prepare_announced_task(self) -> None:
-        """It follows the vote, and does not wait for the peer's own download."""
-        period = self._periods.announced
-        if period is None or period.file_digest in self._unusable_files:
-            return
-        if self._tasks.can_migrate and not self._tasks.has_task(period.task_digest):
-            try:
-                content = self._client.read_task_file(period.file_digest, timeout=0)
-                self._tasks.add_file(period.task_digest, content)
-            except UnusableTaskError as error:
-                self._unusable_files.add(period.file_digest)
-                _logger.warning("the network has announced a task, but %s", error)
-            except api.ClientError as error:
-                _logger.info("the announced task is fetched in a later round: %s", error)
-
     def _select_mergeable(self) -> None:
         with wrap_learner_errors(self._learner, "describe_architecture", self.completed_round):
             self._mergeable = _select_mergeable(self._learner, self.task)
@@ -263,7 +252,10 @@ class TrainingLoop:
         record = self._rounds.get_final_record(numbers[-1])
         self._check_participation(numbers, record)
         labels, merged_row_count = self._learn_rounds(numbers, record)
-        self._prepare_announced_task()
+        deadline = time.monotonic() + DOWNLOAD_SECONDS_BETWEEN_ROUNDS
+        self._announced_task.continue_download(
+            self._periods.announced, lambda: time.monotonic() < deadline
+        )
         return RoundOutcome(
             record, labels, None if is_behind else seconds_to_labels, merged_row_count
         )
@@ -370,12 +362,9 @@ class TrainingLoop:
 
     def _submit_vote(self, vote: _Vote, timeout: float) -> None:
         self._checkpoint.check_chain(self._checkpoint.header)
-        task_digest, announced = (
-            self._periods.find_period(vote.round).task_digest,
-            self._periods.announced,
-        )
-        is_ready = announced is not None and self._tasks.has_task(announced.task_digest)
-        readiness = {"ready_task_file": announced.file_digest} if announced and is_ready else {}
+        task_digest = self._periods.find_period(vote.round).task_digest
+        ready_file = self._announced_task.find_ready_file(self._periods.announced)
+        readiness = {"ready_task_file": ready_file} if ready_file else {}
         try:
             acknowledgement = self._client.submit_vote(
                 vote.round, vote.vector, timeout, task_digest, **readiness
@@ -392,6 +381,9 @@ class TrainingLoop:
             pass  # `_check_participation` reports a vote that the final record lacks
         else:
             self._report_acknowledgement(acknowledgement)
+            if timeout:  # otherwise the loop has earlier rounds to distill
+                is_open = partial(self._rounds.is_round_undecided, vote.round)
+                self._announced_task.continue_download(self._periods.announced, is_open)
 
     def _check_participation(self, round_numbers: range, last_record: RoundRecord) -> None:
         if self._status.peer in last_record.participants:

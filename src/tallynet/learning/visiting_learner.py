@@ -21,11 +21,11 @@ from tallynet.learning.learner import (
 )
 from tallynet.learning.learner_calls import wrap_learner_errors
 from tallynet.learning.task import BaseTask
-from tallynet.learning.task_check import check_task
+from tallynet.learning.task_check import add_averaged_count, check_task
 from tallynet.learning.task_tracker import TaskTracker, UnusableTaskError
+from tallynet.phone.directory import load_genesis_summary
 from tallynet.phone.label_archive import LabelArchive
 from tallynet.protocol.genesis import Settings
-from tallynet.runtime.directory import read_genesis
 from tallynet.runtime.files import is_existing_path
 from tallynet.tally.vector import ABSTAIN
 from tallynet.voter_protocol.statements import Task
@@ -50,7 +50,7 @@ class VisitingLearner(LabelArchive):
         prepare_vote: Callable[[], None] = lambda: None,
     ) -> None:
         super().__init__(phone_directory)
-        genesis = read_genesis(phone_directory)
+        genesis = load_genesis_summary(phone_directory)
         self._learner, self._checkpoint_path = learner, checkpoint_path
         self._prepare_vote = prepare_vote
         self._lost_round_hashes: dict[int, str] = {}
@@ -58,7 +58,7 @@ class VisitingLearner(LabelArchive):
         self.accepts_task_files = self._tasks.can_migrate
         self._first_task_digest = genesis.settings.task_digest
         self._open_task, self._minimum_label_votes = genesis.settings.task, 1
-        digest = genesis.compute_digest().hex()
+        digest = genesis.digest.hex()
         header = CheckpointHeader(type(learner).__name__, task.compute_digest(), digest, 0)
         self._deferred_state: State | None = None  # until a visit has replaced its task's file
         if is_existing_path(checkpoint_path):
@@ -93,6 +93,10 @@ class VisitingLearner(LabelArchive):
 
     def has_task(self, task: Task) -> bool:
         return self._tasks.has_task(task.task_digest)
+
+    def is_ready_for_task(self, task: Task, minimum_label_votes: int) -> bool:
+        settings = _build_settings(task, minimum_label_votes)
+        return self._tasks.can_vote_under(settings, has_averaged_count=False)
 
     def accept_task_file(self, task: Task, content: bytes) -> None:
         try:
@@ -164,17 +168,9 @@ class VisitingLearner(LabelArchive):
         save_checkpoint(self._checkpoint_path, self._learner, self._header)
 
     def _check_open_task(self, last_final_round: int = 0) -> bool:
-        """The certificate of a task does not have the number of its averaged probes."""
-        task, own = self._open_task, self._tasks.task
-        averaged_count = min(own.create_settings().averaged_probe_count, task.probe_count)
-        settings = Settings(
-            probe_count=task.probe_count,
-            class_count=task.class_count,
-            averaged_probe_count=averaged_count,
-            task_digest=task.task_digest,
-            minimum_label_votes=self._minimum_label_votes,
-        )
-        return check_task(own, settings, last_final_round)
+        settings = _build_settings(self._open_task, self._minimum_label_votes)
+        task = self._tasks.task
+        return check_task(task, add_averaged_count(settings, task), last_final_round)
 
     def _read_task_digest(self, round_number: int) -> str | None:
         if (result := self.read_labels(round_number)) is None:
@@ -195,3 +191,12 @@ class VisitingLearner(LabelArchive):
             f"round {self.completed_round} of checkpoint {self._checkpoint_path} {reason}; if the "
             "network was recovered, train a new learner with a new checkpoint"
         )
+
+
+def _build_settings(task: Task, minimum_label_votes: int) -> Settings:
+    return Settings(
+        probe_count=task.probe_count,
+        class_count=task.class_count,
+        task_digest=task.task_digest,
+        minimum_label_votes=minimum_label_votes,
+    )

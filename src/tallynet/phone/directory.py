@@ -1,6 +1,7 @@
 """A phone's directory: its key, ticket and first server list at the top, the rest in `state/`."""
 
 import contextlib
+import functools
 import math
 import operator
 import time
@@ -16,7 +17,13 @@ from tallynet.phone.label_archive import LabelArchive
 from tallynet.phone.peer_database import import_peer_database
 from tallynet.phone.platform import ServerError
 from tallynet.phone.registration import REPEAT_INTERVAL_SECONDS, KeyRegistration
-from tallynet.phone.state import DamagedStateError, PhoneState, read_state, write_state
+from tallynet.phone.state import (
+    DamagedStateError,
+    GenesisSummary,
+    PhoneState,
+    read_state,
+    write_state,
+)
 from tallynet.protocol.genesis import Member
 from tallynet.runtime.copied_files import sync_peer_directory
 from tallynet.runtime.database import DATABASE_NAME
@@ -66,29 +73,38 @@ class PhoneDirectory:
         self._generation = 0  # of the state to which the label archive belongs
         self._next_fetch_time = -math.inf
         self.archive = LabelArchive(path)
-        self.registration: KeyRegistration | None = None
+        self._has_ticket, state = is_existing_path(path / TICKET_NAME), self._find_state()
         self._member = member = _find_member(path)
         self.host = member.host if member else ""
         self._authorization = msgspec.msgpack.encode(member) if member and member.signature else b""
-        if is_existing_path(path / TICKET_NAME):
-            self.index = self._load_ticket(self._find_state())[1].voter
+        if self._has_ticket:
+            self.index = self._load_ticket(state)[1].voter
         elif member is not None and member.is_intermittent:
             self.index = member.index
-            self.registration = KeyRegistration(load_peer_directory(path), self._key.public_key)
+            if not (state and state.genesis):
+                load_peer_directory(path)  # it verifies `member`
         else:
             raise OperatorError(
                 f"{path} has no {TICKET_NAME}; expected the directory of an intermittent phone. "
                 "Otherwise use `tallynet peer run`"
             )
+        self._genesis: GenesisSummary | None = None
         if task is None:
-            settings = read_genesis(path).settings
-            task = Task(settings.probe_count, settings.class_count, settings.task_digest)
+            self._genesis = load_genesis_summary(path)
+            task = self._genesis.settings.task
         self.task = task
+
+    @functools.cached_property
+    def registration(self) -> KeyRegistration | None:
+        if self._has_ticket:
+            return None
+        return KeyRegistration(load_peer_directory(self.path), self._key.public_key)
 
     def fetch_first_lists(self, timeout_seconds: float) -> tuple[ServerList, ServerList] | None:
         """Return the argument of `load_phone`, or raise `ServerError` or `RefusedError`."""
-        if self.registration is None or self._find_state() is not None:
+        if self._has_ticket or self._find_state() is not None:
             return None
+        assert self.registration is not None
         return self.registration.send_key(timeout_seconds)
 
     def fetch_server_list(self, timeout_seconds: float) -> ServerList | None:
@@ -112,13 +128,13 @@ class PhoneDirectory:
         if first_lists is not None:
             state = self._create_state(*first_lists)
             write_state(self.state_path, state)
-        elif self.registration is not None:
+        elif not self._has_ticket:
             state = read_state(self.state_path)
         else:
             state = self._find_state() or self._create_state(self._read_shipped_list(None))
         network_id = state.server_list.network_id
         shipped_list = state.fetched_list or state.server_list
-        if self.registration is None:
+        if self._has_ticket:
             encoded_ticket, ticket = self._load_ticket(state)  # it may have been issued again
             with contextlib.suppress(OperatorError):  # the state has a list too
                 shipped_list = self._read_shipped_list(state)
@@ -129,7 +145,7 @@ class PhoneDirectory:
             raise OperatorError(
                 f"{self.state_path} belongs to another network or phone than {TICKET_NAME}"
             )
-        if self.registration is None:
+        if self._has_ticket:
             state.ticket = encoded_ticket
             self._repair_ticket_file(encoded_ticket)
         self._load_address_list(state, shipped_list)
@@ -143,6 +159,8 @@ class PhoneDirectory:
             self.archive.discard_rounds(state.first_discarded_round)
             self._import_archived_result(state)
             self._generation = state.generation
+        if state.vote and state.vote.receipt:
+            state.genesis = state.genesis or self._genesis
         write_state(self.state_path, state)
         if (position := _get_position(state)) != self._copied_position:
             with contextlib.suppress(OSError):  # an older copy is valid too
@@ -247,6 +265,15 @@ class PhoneDirectory:
             message = f"{self.path / TICKET_NAME} is of another network than the server list"
             raise OperatorError(message)
         return shipped_list
+
+
+def load_genesis_summary(path: Path) -> GenesisSummary:
+    """Read the genesis in the phone directory `path` only if its state lacks the summary."""
+    with contextlib.suppress(FileNotFoundError, DamagedStateError):
+        if summary := read_state(path / PHONE_STATE_NAME).genesis:
+            return summary
+    genesis = read_genesis(path)
+    return GenesisSummary(genesis.compute_digest(), genesis.settings)
 
 
 def verify_phone_files(path: Path) -> None:

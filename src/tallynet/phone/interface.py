@@ -57,6 +57,10 @@ class Application:
         """
         return False
 
+    def is_ready_for_task(self, task: Task, minimum_label_votes: int) -> bool:
+        """It has the announced `task`. Return False if it could not vote under these values."""
+        return True
+
     def accept_task_file(self, task: Task, content: bytes) -> None:
         """Store the verified file of a published task, if the application can use it."""
 

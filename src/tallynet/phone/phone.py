@@ -45,7 +45,9 @@ class Phone:
         deadline, self._hints.last_url = time.monotonic() + timeout, None
 
         def has_task(file: TaskFile) -> bool:
-            return can_vote_on_task(application, self.task, file.task)
+            minimum = state.server_list.minimum_label_votes
+            can_vote = can_vote_on_task(application, self.task, file.task)
+            return can_vote and application.is_ready_for_task(file.task, minimum)
 
         # It is the lock of `peer run`, so that a directory never has two voters at once.
         with (

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from tallynet.errors import OperatorError
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.settings_history import PhoneSettings
 from tallynet.runtime.files import create_private_directory, replace_file, sync_directory
 from tallynet.tally.codec import VectorCodec
@@ -105,6 +106,13 @@ class Download(Struct, frozen=True):
     prefix: bytes
 
 
+class GenesisSummary(Struct, frozen=True):
+    """All that a visit needs of the genesis, whose file has no checksum."""
+
+    digest: bytes
+    settings: Settings
+
+
 class PhoneState(Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
     server_list: ServerList
@@ -113,6 +121,7 @@ class PhoneState(Struct, kw_only=True):
     fallback_list: ServerList | None = None
     voter: int
     ticket: bytes = b""  # a copy of its file
+    genesis: GenesisSummary | None = None  # once a vote has succeeded with it
     is_registered: bool = False
     may_have_voted: bool = False  # with a damaged state; until the phone has a receipt
     last_final_round: int = 0

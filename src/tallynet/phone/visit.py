@@ -86,6 +86,7 @@ class Visit:
             if state.contradiction is not None:
                 return await self._report_contradiction(state.contradiction)
             if self._asks_for_votes:
+                await self._confirm_before_downloads(url, status)
                 # A registered phone raises the quorum, also of a round in which it cannot vote.
                 can_vote = await self._prepare_open_round(url, status.task)
                 is_enrolling = can_vote and not await self._ensure_registration(url)
@@ -94,9 +95,8 @@ class Visit:
             if state.decided_result is None:
                 await self._confirmer.check_receipts(url)
                 outcome = await self._submit_vote(url, status)
-            elif not state.is_confirmed or state.may_have_lost_confirmation(status):
-                state.is_confirmed, state.renewal_height = False, status.renewal_height or 0
-                await self._confirmer.confirm_result(url, state.decided_result.certificate)
+            else:
+                await self._ensure_confirmation(url, status)
         except ServerError as error:
             if error.code != "not_registered":
                 raise
@@ -108,6 +108,21 @@ class Visit:
             raise
         await self._prepare_announced_task(url)
         return outcome
+
+    async def _confirm_before_downloads(self, url: str, status: Status) -> None:
+        """The round waits for the confirmation, and not for what a learner lacks."""
+        try:
+            if self._state.is_registered:
+                await self._ensure_confirmation(url, status)
+        except ServerError as error:
+            if error.code != "not_registered":  # a visit that enrolls must fetch those rounds too
+                raise
+
+    async def _ensure_confirmation(self, url: str, status: Status) -> None:
+        state, held = self._state, self._state.decided_result
+        if held and (not state.is_confirmed or state.may_have_lost_confirmation(status)):
+            state.is_confirmed, state.renewal_height = False, status.renewal_height or 0
+            await self._confirmer.confirm_result(url, held.certificate)
 
     def _has_task(self, task: Task) -> bool:
         return can_vote_on_task(self._session.application, self._task, task)

@@ -58,6 +58,23 @@ public abstract class KeyboardApplication implements Application {
     }
 
     @Override
+    public boolean isReadyForTask(Task task, int minimumLabelVotes) {
+        try {
+            KeyboardTask own = tasks.readTask(task.taskDigest);
+            if (task.probeCount >= own.getProbeCount() && task.classCount >= own.classCount
+                    && minimumLabelVotes >= own.minimumLabelVotes) {
+                return true;
+            }
+            LOGGER.warning("the announced task has " + task + ", under minimum_label_votes "
+                    + minimumLabelVotes + "; expected at least " + own.getProbeCount() + " probes, "
+                    + own.classCount + " classes and " + own.minimumLabelVotes + " votes");
+        } catch (IOException | OutOfMemoryError error) { // it must not cost the vote
+            LOGGER.warning("cannot read the announced task: " + error);
+        }
+        return false;
+    }
+
+    @Override
     public boolean acceptsTaskFiles() {
         return true;
     }

@@ -36,6 +36,11 @@ public interface Application {
         return false;
     }
 
+    /** It has the announced {@code task}. Returns false if it could not vote under these values. */
+    default boolean isReadyForTask(Task task, int minimumLabelVotes) {
+        return true;
+    }
+
     /** If true, a visit downloads the file of each published task that the application lacks. */
     default boolean acceptsTaskFiles() {
         return false;

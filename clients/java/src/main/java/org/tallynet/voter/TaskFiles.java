@@ -49,7 +49,9 @@ final class TaskFiles {
     /** Returns no bytes unless the application has the announced task. */
     byte[] getReadyFileDigest() {
         TaskFile file = findAnnouncedTask();
-        return file != null && hasTask(file.task) ? file.fileDigest : new byte[0];
+        boolean isReady = file != null && hasTask(file.task)
+                && application.isReadyForTask(file.task, state.serverList.minimumLabelVotes);
+        return isReady ? file.fileDigest : new byte[0];
     }
 
     /** Returns whether a visit would download the file of {@code task}. */
