@@ -248,6 +248,9 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-710: a tally request used the probe count of the previous task](bugs/api-710-tally-range-of-the-previous-task.md)
 - [api-711: a phone that could not write reports an earlier final round](bugs/api-711-full-disk-lowers-a-phones-round.md)
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
+- [clients4-1, clients4-4 and phones-7: readiness depended only on a task's digest](bugs/clients4-1-ready-for-a-task-that-stops-the-learner.md)
+- [clients4-2 and phones-8: the download of an announced task cost a training loop its votes](bugs/clients4-2-announced-task-costs-a-loop-its-votes.md)
+- [clients4-3: `learn train` refused a checkpoint whose round awaited confirmations again](bugs/clients4-3-new-loop-refuses-a-kept-round.md)
 - [clients-1: one flipped bit changed a phone's labels](bugs/clients-1-flipped-bit-changes-labels.md)
 - [clients-2: a running phone served replaced labels from its archive](bugs/clients-2-replaced-labels-in-the-archive.md)
 - [clients-3: an announced task fills a phone's disk](bugs/clients-3-task-file-fills-the-disk.md)
@@ -692,6 +695,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [phones-2: `learn visit` passed a round on one server's `labels_lost`](bugs/phones-2-one-server-declares-labels-lost.md)
 - [phones-3 and phones-4: a repaired state forgot the phone's chain](bugs/phones-3-repaired-state-forgets-its-chain.md)
 - [phones-5 and phones-6: what a state of 0.3.0 does not record](bugs/phones-5-old-state-keeps-rounds-of-a-lost-list.md)
+- [phones-9: `learn visit` fetched old rounds before it confirmed](bugs/phones-9-old-rounds-delay-a-confirmation.md)
 - [phonetest-1: phones stayed with one gateway of a shared name](bugs/phonetest-1-shared-name-pins-one-gateway.md)
 - [phonetest-2 to 4: further server lists that strand a phone](bugs/phonetest-2-lists-that-strand-a-phone.md)
 - [pilot-1: new phones that ship the announced task stop the rounds](bugs/pilot-1-new-phones-with-the-announced-task.md)

@@ -153,3 +153,10 @@ These asserted the null status that [keepers-1](../bugs/keepers-1-absent-servers
 | `test_disks_of_stopped_servers_are_replaced_while_the_status_permits`, and the same for keepers | Among 16 peers, the status permits 1 wipe of 3 servers, and 2 of 5; before, 2 and 4. The test of the keepers reads the status 2 s earlier too, since a stale suspicion now counts until a read has it pinged. |
 | Four tests that end in `leaves_no_round_unrepaired` or `leaves_no_final_round_unrepaired` | With one of three servers stopped among 12 peers, they required a null status. They now require that no running peer reports a round for another cause, and three of them that the stopped server is reported. |
 | `needs_offline_server`, which excuses a missing round in the simulator's maintenance | It counts the loss among all registered servers. |
+
+## The repair of phones
+
+| check | change |
+| --- | --- |
+| `test_damaged_round_that_the_servers_have_lost_is_skipped` | Two servers answer `labels_lost`, since one no longer suffices ([phones-2](../bugs/phones-2-one-server-declares-labels-lost.md)). The assertion is the same. |
+| `test_phone_with_a_damaged_state_discards_the_rounds_that_its_shipped_list_replaces` | It deletes the [new copy of the state](../bugs/phones-3-repaired-state-forgets-its-chain.md), so that it still covers the repair without one. The assertions are the same. |
