@@ -181,3 +181,18 @@ def test_abort_keeps_the_voter_that_waits_for_its_admission():
     peers = leaders.select_linked_peers(epoch.registry.acceptors, NO_PEERS, ((voter, missed),))
 
     assert peers == epoch.registry.acceptors - missed
+
+
+def test_idle_network_records_a_sum_although_its_proposer_reaches_no_quorum():
+    """hang-1001: the electors reach that proposer, and no cell addresses its successor."""
+    simulation = start_network(7, FIXED_RATES)
+    run_round(simulation, range(7))
+    epoch = simulation.chain.epoch
+    proposer, *others = dict.fromkeys(epoch.layout.iterate_proposers(epoch.height))
+    cut_links(simulation, [proposer], [*others[:2], others[-1]])
+
+    simulation.wait_until(
+        lambda: any(decision.stored for decision in simulation.chain.decisions),
+        FIXED_RATES.repair_delay_seconds + TIMEOUT_SECONDS,
+        "the record of the sum",
+    )

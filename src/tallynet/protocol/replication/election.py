@@ -149,6 +149,10 @@ class Election:
             self._has_request = True
             self._clock.schedule_check(self._pre_vote_time)
 
+    def record_own_request(self) -> None:
+        """Lead while this peer misses all earlier candidates, even if electors reach one."""
+        self._is_needed = True
+
     def challenge_leader(self) -> None:
         """This peer misses all earlier candidates. Unlike a request, that makes it no backup."""
         self._detector.ping_predecessors(self.iterate_candidates())

@@ -221,6 +221,8 @@ class Proposer:
         if not (self.supervisor.is_voting or has_work or self._builder.versions.has_requests):
             return
         self._clock.schedule_tick()
+        if self._folds.is_stalled:  # without votes, no cell addresses a backup of the proposer
+            self.election.record_own_request()
         if not self.election.should_lead():
             self._leader = self._poll = None  # requests are repeated to the peer that does lead
             self._is_blocked = False

@@ -68,6 +68,14 @@ class FoldDriver:
         return is_due or self.restorer.has_work
 
     @property
+    def is_stalled(self) -> bool:
+        """Whether no proposer has recorded a final round's sum for `repair_delay_seconds`."""
+        deadline = self._height_time + self._timing.repair_delay_seconds
+        return self._clock.now >= deadline and bool(
+            set(self._unstored_rounds).difference(self._list_lost_rounds())
+        )
+
+    @property
     def is_recording_due(self) -> bool:
         """Whether the sum of a final round has waited long enough for a decision."""
         return self._clock.check_deadline(self._recording_time) or bool(self.restorer.voided_rounds)
