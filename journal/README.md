@@ -446,6 +446,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-942: a round with enough listed votes waited 960 s for a holder that could not decide](bugs/hang-942-listed-quorum-waits-for-a-holder-that-cannot-decide.md)
 - [hang-943: listed votes waited for the tally's timeout if only a relay reached their holders](bugs/hang-943-polled-holder-that-no-executor-reaches.md)
 - [hang-944: a round whose quorum of votes was in a stored sum waited for ever for its holders](bugs/hang-944-summed-quorum-waits-for-its-holders.md)
+- [hang-1001: an idle network recorded no sum while its proposer had partial links](bugs/hang-1001-blocked-proposer-records-no-sum.md)
 - [hang-9302: rounds without a pause starve the repair of sums](bugs/hang-9302-rounds-starve-the-repair-of-sums.md)
 - [history-1, gateway-4: a new proposer closed the round without a running phone](bugs/history-1-new-proposer-omits-running-phone.md)
 - [history-2: a vector that got 409 was counted after a delayed request](bugs/history-2-refused-vector-counts-after-a-delayed-request.md)

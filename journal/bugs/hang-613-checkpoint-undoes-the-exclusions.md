@@ -26,7 +26,9 @@
   So a server that any responder reaches is a candidate too.
 - **A bug of that fix:** One of 2,000 further runs had 12 aborts with the same layout. Six of 14 servers reached no outbound-only peer, and the quorum needed the vote of one. Removing that voter left the fewest missing links.
   A voter that waits for its admission is now never removed, and the layout that has just failed is never chosen. That run then has one abort. The test is `test_abort_keeps_the_voter_that_waits_for_its_admission`.
+- **Checked later:** Both unit tests fail if their fix is reverted: the checkpoint then lists 9 peers instead of 6, and the abort leaves out the waiting voter.
 - **Cost:** About 80 lines, and one byte in each request of phase 1. No ping is sent unless links are partial or have just healed.
 - **Left:** A larger fleet still guesses, since its pings would grow with the square of its size. A sample of 32 servers for each peer would bound them, but after a loss of 30% of 1,000 peers, each poll would carry about 30 KB of reports (calculated).
   Seed 9003081 of this round, with 265 servers, missed the limit of 600 s in this way, after 12 aborts.
   The test's second case lowers the limit, and is expected to fail. A renewal can still list a partly linked server again.
+  A survey among the servers alone would help only fleets with few servers, and would still need a rule for the voters that it leaves out. It was not built.

@@ -8,3 +8,12 @@ Ten of the [open leads](open-leads.md) on losses and wrong answers of servers we
 | Voiding a sum that lacks only some blobs loses the others. | They stay, and the tally returns with the missing ones: `test_voided_sum_is_restored_from_its_remaining_blobs_and_a_later_backup`. Meanwhile it is reported as lost, and no row of it is served. |
 | `SumEraser` misses a damaged file, which is no longer listed. | The storage deletes it with the next commit: `test_damaged_blob_is_deleted_by_the_next_commit`. |
 | A refused order leaves a lower minimum of votes in the server list. | By reading: a list may always understate the minimum, as it does after each order that raises it. The order was checked against every planned task, and `task publish` renews a list that is too low for its task. |
+
+## Reports, upgrades and partial links
+
+| lead | why not |
+| --- | --- |
+| `quorum_time` is late in a round with faults. | It is the time at which a proposer first counts the quorum, and no peer knows of the quorum earlier. After a silent loss of the proposer it was 3.5 to 4 s late, and otherwise within 0.4 s (simulated). It only lengthens the wait for the target. The manual now defines it. |
+| A server of the old release joins in the `Final` that applies an upgrade. | The order stays pending, and the next `Final` refuses it: `test_order_waits_for_a_server_that_joins_with_the_final`. That test fails if the joining servers are left out of `find_unpolled_peers`. |
+| Under partial links, a rival proposer finishes checkpoints without the sums that the first has stored. | That costs little: in 292 of 300 simulated runs, the sum was recorded within 132 s. The other 8 had no rival, and showed [hang-1001](../bugs/hang-1001-blocked-proposer-records-no-sum.md). |
+| At cluster version 7, a split of six servers into two and four stalls a round. | It ends with the upgrade, so it is in the [manual](../../docs/failure-modes.md#while-030-remains). If the quorum needs the two servers' votes and outbound-only peers reach both sides, all 45 simulated splits stalled for 400 s at version 7, and ended within 99 s at version 8. If all peers vote, each of 135 ended within 41 s at version 7. |

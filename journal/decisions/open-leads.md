@@ -40,14 +40,12 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Two `settings set` run at once. | The second can submit the order of the first, which then reports a refusal. |
 | A phone repairs a damaged state, and 0.3.0 has published a further list after a recovery. | The shipped list may not name the replaced round, as the fix of [retest-34](../bugs/retest-31-faults-of-the-repair-of-phones.md) needs. |
 | A phone with a contradiction repairs a damaged state. | Java forgets it and the held result, without `discardRounds`. Python keeps a hash, but no certificate to send. |
-| `quorum_time` is late in a round with faults. | Seen up to 11 s after the quorum's acknowledgements. |
 
 ## Possible stalls
 
 | lead | what is known |
 | --- | --- |
-| A voter with a downlink of 48 kbit/s misses rounds under faults. | Seen once on real processes after the fix of erasure-2: two rounds, and it was not ready for 150 s. |
-| At cluster version 7, a split of six servers into two and four stalls a round until the heal. | Seen on real processes for over 100 s, in 2 of 7 rounds with both releases, and in 2 of 9 with 0.3.0 alone. The tunnel needs version 8. |
+| A voter with a downlink of 48 kbit/s is not ready for 150 s under faults. | Seen once on real processes. In 26 simulated runs with labels of 16 s, it was behind for at most 59 s: a restart costs two downloads, and the rounds that end meanwhile. The simulated downlink is one queue, unlike competing connections. |
 | `last_erased_round` does not rise on every peer for 180 s, on a loaded machine. | Seen twice, without logs. [The search](erasure-stall.md) found two possible causes, and one is fixed. |
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
 | Two soaks of 30 peers during the speed work | In one, three removals took minutes, and failed `membership_change_missing`. In the other, rounds with wrong rates took 60 to 74 s. Neither was compared with 0.3.0. |
@@ -57,16 +55,13 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
 | After `--target-timeout`, a new proposer begins the straggler wait anew. | `handle_progress` records no announcement below the target. |
-| Under partial links, a rival proposer finishes checkpoints without the sums that the first has stored. | From the third on, each waits the whole checkpoint delay again ([folds](folds.md)). |
 | `learn visit` fetches old labels and tasks before it confirms. | A lost task file or a long backlog delays its confirmation. |
 | `TrainingLoop` on a running phone downloads an announced task between two votes. | A slow download delays the next vote, and an error restarts it at offset 0. |
-| A server of the old release joins in the `Final` that applies an upgrade. | No poll has asked it. |
 | `Repair._find_undecodable_rounds` includes the first round of a new task. | That round needs no earlier labels. |
 | `peer backup` repeats its snapshot while a decision falls into each listing of the blobs. | It has no limit. 200 files did not suffice to show it. |
 | `audit` and `gateway publish` of 0.3.0 meet a chain of version 8. | In one run, they gave no wrong answer, but ended in a traceback after `--signed-reads`. |
 | The fastest servers drop out, and two of the other six have 384 kbit/s. | Once, a `Final` waited 107 s for the sum of 16 recovered votes of the full size. |
 | Of eight servers of 256 to 2,000 kbit/s, four are partly linked. | One round with votes of the full size took 443 s and 10 decisions, with alternating proposers; on `9959936f`, 334 s and 5. |
-| One of five servers is down, and another is wiped. | Seen once: the attendance answered 503 until the heal, and so did not show who was down. |
 | A gateway is silent, and a running phone stops. | `_departed` has one time for all phones, so each other phone's vote renews the wait, up to the straggler timeout and 30 s. |
 
 ## Possible costs
