@@ -48,3 +48,4 @@ The same reply ends a lead: with one of five servers down and another wiped, no 
 
 `tests/simulation/test_closing.py::test_attendance_never_lacks_an_acknowledged_vote`, `test_attendance_lacks_no_released_vote_that_can_be_recovered`, and `test_attendance_without_a_quorum_lacks_no_acknowledged_vote`; `tests/cli/test_missing_quorum.py::test_list_names_no_peer_as_not_voted_without_a_quorum`.
 For a round without reports: `test_new_proposer_that_has_not_heard_of_the_first_vote_lists_no_voter`, and the tests of `test_closing.py` that begin with `test_attendance_is_unknown`. For the wiped server: `test_attendance_names_the_stopped_server_while_another_one_is_wiped`.
+On real processes: `test_list_names_no_peer_as_not_voted_while_a_successor_knows_of_no_vote` in `tests/cli/test_missing_quorum.py`.

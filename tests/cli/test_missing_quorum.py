@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tallynet.cluster.processes import stop_cluster
+from tallynet.cluster.processes import find_peer_processes, stop_cluster
 from tallynet.runtime.api.diagnosis import REMEDIES
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, generate_vote, run_command, wait_until
 
@@ -41,3 +41,15 @@ def test_list_names_no_peer_as_not_voted_without_a_quorum(create_running_cluster
 
     assert "the votes of round 1 are unknown" in output
     assert client.get_attendance(HANG_TIMEOUT_SECONDS).cohorts[""].not_voted == []
+
+
+def test_list_names_no_peer_as_not_voted_while_a_successor_knows_of_no_vote(create_running_cluster):
+    cluster = create_running_cluster(5)
+    proposer = cluster.peers[0].create_client().get_status().proposer
+    for _, process in find_peer_processes(cluster.select_peers([proposer])):
+        process.kill()
+
+    for peer in cluster.select_peers(set(range(5)) - {proposer}).peers:
+        directory = cluster.get_peer_directory(peer)
+        output = run_command("membership", "list", directory, "--not-voted", exit_code=1)
+        assert "the votes of round 1 are unknown" in output
