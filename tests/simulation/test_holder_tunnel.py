@@ -1,11 +1,14 @@
 """Released votes count if the network reaches their holders only through another peer."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.inventory import InventoryReply, SealedMessage
+from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskRequest, TaskResult
 from tallynet.protocol.roles.proposer.loss_reports import LossKind
@@ -15,6 +18,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     cut_links,
+    get_status,
     list_abort_reasons,
     list_recovered_voters,
     record_messages,
@@ -45,6 +49,45 @@ def test_votes_of_holders_that_only_outbound_only_peers_reach_are_counted():
     assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() >= {*voters, *others}
     assert len(list_abort_reasons(simulation)) == 1
     assert simulation.count_marks()[Mark.REQUEST_TUNNELED]
+
+
+def test_vote_from_the_tunnel_reaches_an_executor_that_was_refused_before(monkeypatch):
+    """hang-9300074. At this latency, each rebuild expires before its executor asks again."""
+    simulation, voters, others = cut_off_holders(18)
+    scenario = dataclasses.replace(simulation.scenario, max_latency_seconds=0.3)
+    monkeypatch.setattr(simulation.network, "_scenario", scenario)
+    submit_votes(simulation, others)
+
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() >= {*voters, *others}
+
+
+def test_holder_that_stops_just_after_its_start_costs_no_tally_timeout():
+    """hang-9305. The proposer has heard it through the tunnel, and has not dialled it yet."""
+    simulation, servers, (voter,) = start_fleet(9, 1, 9, holders_per_cell=3)
+    holders = simulation.chain.epoch.layout.get_cell(voter).holders
+    holder, others = holders[0], [peer for peer in servers if peer not in holders]
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter, *holders])
+    admit_votes(simulation, others[:1])
+    simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
+    admit_votes(simulation, others[1:2])
+    proposer = get_status(simulation, others[0]).proposer
+
+    def lose_direct_messages(process, destination, frame):
+        if {process.index, destination} == {proposer, holder}:
+            frame[:] = [item for item in frame if type(item) is Ping and process.index == holder]
+
+    cut_links(simulation, [holder], set(others) - {proposer})
+    simulation.hooks.on_send.insert(0, lose_direct_messages)
+    simulation.start_peers([holder])
+    simulation.wait_until(
+        lambda: list_recovered_voters(simulation), TIMEOUT_SECONDS, "the recovery"
+    )
+    simulation.nodes[holder].process.pause()
+
+    simulation.wait_until(
+        lambda: len(list_abort_reasons(simulation)) == 2, TIMEOUT_SECONDS, "the second abort"
+    )
 
 
 def test_intermediary_sees_no_fragment_and_no_inventory():

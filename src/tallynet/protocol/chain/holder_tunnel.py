@@ -159,9 +159,10 @@ class HolderTunnel:
         """
         if (route := self._routes.get(holder)) is None:
             return False
-        time = route.answer_time
         start_time = max(route.poll_deadline, self._clock.now - self._timing.tally_timeout_seconds)
-        is_recent = time > max(start_time, self._detector.get_heard_time(holder))
+        # An answer can follow a direct message, as it can that of a poll.
+        direct_deadline = self._detector.get_heard_time(holder) + self._timing.ping_timeout_seconds
+        is_recent = route.answer_time > max(start_time, direct_deadline)
         return is_recent and self._history.epoch.is_server(holder)
 
     def has_drained(self, holder: int, request_time: float) -> bool:
@@ -199,6 +200,8 @@ class HolderTunnel:
         if type(message) is Ping:
             request_id = None if message.payload is None else message.payload.request_id
             self._send_sealed(sender, source, Pong(epoch.height, request_id))
+            if self._detector.get_ping_time(source) == -math.inf:  # its next dial may be far off
+                self._detector.ping_peers([source])
             return
         if (route := self._routes.get(source)) is not None:
             if self._clock.now >= route.expiry:

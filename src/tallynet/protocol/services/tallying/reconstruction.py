@@ -71,6 +71,8 @@ class Rebuild:
     contributors: set[int] = field(default_factory=set)
     # An ordered set of (peer, fragment index).
     requests: dict[tuple[int, int], None] = field(default_factory=dict)
+    # Only of a released height: the tunnel is tried after a failed pass, and can still serve them.
+    refused_requests: dict[tuple[int, int], None] = field(default_factory=dict)
 
     @property
     def silent_sources(self) -> PeerSet | None:
@@ -395,6 +397,8 @@ class FragmentReconstruction:
             for peer in dict.fromkeys(peer for peer, _ in item.requests):
                 self._outbox.count_mark(Mark.RESTORE_REFUSED)
                 self._send_reply(peer, item.voter, [])
+            if self._store.custody.is_released:
+                item.refused_requests |= item.requests
             item.requests.clear()
 
     def _find_unheard_owners(self, rebuild: Rebuild) -> PeerSet:
@@ -412,12 +416,12 @@ class FragmentReconstruction:
             self._clock.schedule_check(self._clock.now)  # for a queued one
 
     def _answer_requests(self, rebuild: Rebuild) -> None:
-        if rebuild.vote is None or not rebuild.requests:
+        if rebuild.vote is None or not (requests := rebuild.refused_requests | rebuild.requests):
             return
-        fragments = self._select_fragments(rebuild, [index for _, index in rebuild.requests])
-        for (peer, _), fragment in zip(rebuild.requests, fragments, strict=True):
+        fragments = self._select_fragments(rebuild, [index for _, index in requests])
+        for (peer, _), fragment in zip(requests, fragments, strict=True):
             self._send_reply(peer, rebuild.voter, [fragment])
-        rebuild.requests.clear()
+        rebuild.requests, rebuild.refused_requests = {}, {}
 
     def _send_reply(self, peer: int, voter: int, fragments: list[Fragment]) -> None:
         heights = (self._store.current_height, self._epoch.height)
