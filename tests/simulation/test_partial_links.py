@@ -1,5 +1,6 @@
 """Peers that cannot reach some of the others: broken routes, and outbound-only voters."""
 
+import dataclasses
 from random import Random
 
 import pytest
@@ -69,6 +70,29 @@ def test_voter_leaves_a_delegate_that_reaches_too_few_holders(reaches_leader):
     admit_votes(simulation, [voter])
 
     assert voter in run_round(simulation, others).counted
+
+
+@pytest.mark.parametrize("failure_report_probability", [0, 1])
+def test_round_counts_a_fully_connected_voter_whose_delegate_reaches_only_the_leader(
+    failure_report_probability, monkeypatch
+):
+    """vote-178"""
+    members = [build_member(index, accepts_inbound=index < 5) for index in range(10)]
+    simulation = start_network(members, FIXED_RATES, straggler_timeout_seconds=5)
+    scenario = dataclasses.replace(
+        simulation.scenario, failure_report_probability=failure_report_probability
+    )
+    monkeypatch.setattr(simulation.network, "_scenario", scenario)
+    epoch = simulation.chain.epoch
+    cell = epoch.layout.cells[0]
+    delegates = get_delegates(epoch.layout, cell, epoch.height)
+    leader = cell.get_first_leader(epoch.height)
+    voter = next(peer for peer in range(5, 10) if delegates[peer] != leader)
+    delegate = PeerSet.from_index(delegates[voter])
+    blocked = cell.rule.members - delegate - PeerSet.from_index(leader)
+    simulation.network.cuts.append(Cut(delegate, blocked))
+
+    assert voter in run_round(simulation, cell.voters - delegate).counted
 
 
 @pytest.mark.parametrize("fault", ["restart", "silent loss", "silent loss of the standby too"])

@@ -145,7 +145,7 @@ class UploadRequest(AttemptMessage, tag=14):
 
 
 class SlowDelegateNotice(AttemptMessage, tag=218):
-    """The sender has the receiver's upload, but a far thinner uplink than its registered one."""
+    """The sender has the receiver's upload, but an overstated uplink or no link to some holders."""
 
 
 class StoreFragments(AttemptMessage, tag=15):

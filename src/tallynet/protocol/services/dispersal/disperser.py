@@ -12,9 +12,11 @@ Early in a long voting, a fast delegate *offloads* votes to slower holders, its 
 over in the same way. That lowers the highest upload; see journal/decisions/dispersal.md.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
 from functools import lru_cache
+from itertools import islice
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -318,6 +320,8 @@ class Disperser:
             )
             return
         self._detector.adopt_suspicions(request.unreachable)
+        if sender == request.voter != self._index and not self._is_queued(dispersal):
+            self._check_holder_links(dispersal, request)
         # A fragment that may still be in transit is not sent again.
         delay = self._timing.pull_delay_seconds + self._detector.delays.find_max_delay(holders)
         settled_time = self._clock.now - delay
@@ -352,6 +356,24 @@ class Disperser:
 
     def _is_queued(self, dispersal: Dispersal) -> bool:
         return bool(dispersal.queued_count) or dispersal in self._batch.dispersals
+
+    def _check_holder_links(self, dispersal: Dispersal, request: DispersalRequest) -> None:
+        """Return the vote if this peer has long missed a holder that the leader reaches.
+
+        The voter cannot tell that from an overload, and would wait longer than its cell.
+        """
+        now, timeout = self._clock.now, self._timing.ping_timeout_seconds
+        dispersal.request_time = min(dispersal.request_time, now)
+        has_version_8 = self._epoch.settings.cluster_version >= VERSION_8
+        if not has_version_8 or now < dispersal.request_time + timeout:
+            return
+        holders = PeerSet.from_indices(request.placements.values()) & self._cell.rule.members
+        holders -= request.unreachable
+        missed = holders & self._detector.suspected
+        self._detector.ping_peers(islice(missed or holders, 1))  # a suspicion can predate a heal
+        dispersal.blocked_time = min(dispersal.blocked_time, now) if missed else math.inf
+        if now >= dispersal.blocked_time + timeout:
+            self._outbox.send_message(dispersal.voter, SlowDelegateNotice(self._epoch.height))
 
     def _should_decline(self, voter: int) -> bool:
         if not self._detector.delays.is_uplink_overstated or voter == self._index:

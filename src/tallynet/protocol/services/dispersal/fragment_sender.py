@@ -42,6 +42,8 @@ class Dispersal:
     is_late: bool = False  # the round probably waits for it
     unsent_indices: set[int] = field(default_factory=set)  # those that are left to its partner
     queued_count: int = 0
+    request_time: float = math.inf  # of its voter's first `DispersalRequest` that found it sent
+    blocked_time: float = math.inf  # since when each such request has named a suspected holder
     sent_time: float = -math.inf  # when its last fragment has left the uplink, by the hint
     # The same by (fragment index, holder); infinite while it is queued.
     sent_times: dict[tuple[int, int], float] = field(default_factory=dict)
