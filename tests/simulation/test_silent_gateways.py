@@ -10,6 +10,7 @@ from tests.simulation.support import (
     cut_links,
     get_status,
     run_round,
+    start_fleet,
     start_peers,
 )
 
@@ -85,6 +86,46 @@ def test_round_waits_for_a_phone_that_turns_to_gateways_which_have_long_been_pau
 
     assert_vote_counts(simulation, voter, 12)
     assert not urls
+
+
+@pytest.mark.parametrize("target_offset", range(5))
+def test_round_waits_for_a_phone_that_turns_to_a_gateway_which_has_just_been_cut_off(
+    target_offset, monkeypatch
+):
+    """vote-179. Its last report is empty, and it grants leases until it notices the cut."""
+    simulation, voter = start_with_late_voter("phone", straggler_timeout_seconds=120)
+    phone, status = simulation.nodes[voter].process.phone, get_status(simulation, 0)
+    gateway = phone.list_gateways()[0]
+    assert gateway not in (status.proposer, status.cell_leader)
+    admit_votes(simulation, range(voter))
+    simulation.scheduler.advance_time(2)
+    others = sorted(set(range(voter)) - {gateway, status.proposer, status.cell_leader})
+    target, companion = others[target_offset : target_offset + 2]
+    isolated = {target, companion}
+    cut_links(simulation, isolated, set(range(voter)) - isolated)
+    urls, select_url = [phone.phone.state.server_list.find_server(target).url], phone.random.choice
+    monkeypatch.setattr(phone.random, "choice", lambda items: (urls or [select_url(items)]).pop())
+    simulation.stop_peers([gateway])
+    simulation.scheduler.advance_time(1)
+    assert not urls
+
+    assert_vote_counts(simulation, voter, 50)
+
+
+def test_votes_of_other_phones_do_not_extend_the_wait_for_a_stopped_phone():
+    simulation, servers, (stopped, *phones) = start_fleet(9, 7, straggler_timeout_seconds=300)
+    status = get_status(simulation, 0)
+    paused = max(set(servers) - {status.proposer, status.cell_leader})
+    simulation.nodes[paused].process.pause()
+    simulation.scheduler.advance_time(100)
+    admit_votes(simulation, [*(set(servers) - {paused}), *phones[:2]])
+    simulation.scheduler.advance_time(100)
+    simulation.stop_peers([stopped])
+    for phone in phones[2:]:
+        simulation.scheduler.advance_time(12)
+        admit_votes(simulation, [phone])
+
+    simulation.wait_for_round(1, 8)
 
 
 @pytest.mark.parametrize("companion_offset", [2, 4, 6])

@@ -5,6 +5,7 @@ report, or until its phones have had time to turn to another gateway.
 """
 
 import math
+from functools import reduce
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.absences import find_new_absences
@@ -32,7 +33,8 @@ class RunningPhoneReports:
         self._running: dict[int, tuple[PeerSet, float]] = {}  # by gateway, with its time
         self._uploading: dict[int, tuple[PeerSet, float]] = {}
         self._delayed_phones = NO_PEERS  # their gateway was silent at the straggler timeout
-        self._departed = (NO_PEERS, -math.inf)  # phones that reports have dropped, and when last
+        # By interval of `ping_timeout_seconds`: phones that reports have dropped, and when last.
+        self._departed: dict[float, tuple[PeerSet, float]] = {}
         self._silence_times: dict[int, float] = {}  # by gateway: when it was last found silent
         self._request = PendingRequest(detector)
         self._start_time = self._check_time = -math.inf
@@ -45,7 +47,10 @@ class RunningPhoneReports:
         reports = self._running if isinstance(report, RunningPhones) else self._uploading
         previous, _ = reports.get(sender, (NO_PEERS, 0))
         if reports is self._running and (departed := previous - report.phones):
-            self._departed = (self._find_searching_phones() | departed, self._clock.now)
+            key = self._clock.now // self._timing.ping_timeout_seconds
+            self._departed = self._select_searching_departures()
+            earlier, _ = self._departed.get(key, (NO_PEERS, 0))
+            self._departed[key] = (earlier | departed, self._clock.now)
         reports[sender] = (report.phones, self._clock.now)
         self._clock.schedule_check(self._clock.now)
 
@@ -97,15 +102,28 @@ class RunningPhoneReports:
 
     def _find_searching_phones(self) -> PeerSet:
         """Return those whose leases may have ended while they tried silent gateways."""
-        phones, time = self._departed
-        is_expired = not phones or self._clock.check_deadline(time + self._compute_search_seconds())
-        return NO_PEERS if is_expired else phones
+        departures = self._select_searching_departures().values()
+        return reduce(PeerSet.__or__, (phones for phones, _ in departures), NO_PEERS)
 
-    def _compute_search_seconds(self) -> float:
-        """A handshake with a silent gateway delays a phone, also if that one has just returned."""
+    def _select_searching_departures(self) -> dict[float, tuple[PeerSet, float]]:
+        return {
+            key: (phones, time)
+            for key, (phones, time) in self._departed.items()
+            if not self._clock.check_deadline(self._compute_search_deadline(time))
+        }
+
+    def _compute_search_deadline(self, departure_time: float) -> float:
+        """A handshake with a silent gateway delays a phone, also if that one has just returned.
+
+        One that is cut off during the search can grant it leases until it notices that.
+        """
         start_time = self._clock.now - self._timing.outage_timeout_seconds
         silent_count = sum(time > start_time for time in self._silence_times.values())
-        return silent_count * self._timing.takeover_delay_seconds
+        deadline = departure_time + silent_count * self._timing.takeover_delay_seconds
+        times = map(self._find_silence_start, self._find_silent_gateways())
+        return max(
+            [deadline, *(time + self._silence_seconds for time in times if time <= deadline)]
+        )
 
     def _is_report_awaited(self, gateway: int) -> bool:
         detector, deadline = self._detector, self._report_deadline
@@ -136,7 +154,7 @@ class RunningPhoneReports:
         timing = self._timing
         if gateway in self._detector.refusing:
             seconds = timing.ping_timeout_seconds + timing.outage_timeout_seconds
-            return report_time + seconds + self._compute_search_seconds()
+            return self._compute_search_deadline(report_time + seconds)
         return report_time + self._silence_seconds
 
     def _collect_phones(
