@@ -13,6 +13,7 @@ from tests.simulation.support import (
     get_status,
     list_abort_reasons,
     list_checkpoints,
+    request_checkpoint,
     run_round,
     start_network,
     start_peers,
@@ -127,6 +128,25 @@ def test_timeout_continues_at_a_backup_proposer(reach_quorum):
     simulation.scheduler.advance_time(150)
     simulation.stop_peers([get_status(simulation, 0).proposer])
     check_round_ends_at_timeout(simulation, quorum_time)
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize("loss_seconds", [-20, 80])
+def test_backup_proposer_continues_the_straggler_wait_that_follows_the_timeout(
+    reach_quorum, loss_seconds, has_checkpoint
+):
+    """`loss_seconds` counts from the target's timeout."""
+    simulation = reach_quorum(straggler_timeout_seconds=120)
+    loss_time = simulation.scheduler.now + TARGET_TIMEOUT_SECONDS + loss_seconds
+    start_peers(simulation, [QUORUM])
+    if has_checkpoint:
+        request_checkpoint(simulation)
+    simulation.scheduler.advance_time(loss_time - simulation.scheduler.now)
+    simulation.stop_peers([get_status(simulation, 0).proposer])
+    simulation.scheduler.advance_time(110 - loss_seconds)
+
+    assert simulation.last_final_round == 0
+    simulation.wait_for_round(1, 10 + CLOSING_SECONDS)
 
 
 def test_join_does_not_wait_for_the_target_or_restart_its_timeout(reach_quorum):

@@ -43,9 +43,9 @@ class StragglerTimer:
         has_time = self._clock.now + seconds < self.deadline
         return has_time and self.age_seconds >= timing.checkpoint_delay_seconds
 
-    def record_announcement(self) -> None:
-        """A proposer has announced that the round has enough votes."""
-        self._start_time = min(self._start_time, self._clock.now)
+    def record_announcement(self, delay_seconds: float = 0.0) -> None:
+        """A proposer has announced enough votes, or a target that times out in `delay_seconds`."""
+        self._start_time = min(self._start_time, self._clock.now + delay_seconds)
 
     def start_wait(self) -> None:
         self.record_announcement()

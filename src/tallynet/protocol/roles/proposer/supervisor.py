@@ -83,6 +83,10 @@ class Supervisor:
         self.start_times = dict.fromkeys(Phase, math.inf)
         self.running_phones = RunningPhoneReports(environment, detector, history)
         self._stragglers = StragglerTimer(environment, detector, self._epoch)
+        self._remaining_target_seconds = self._settings.target_timeout_seconds  # at most
+        if self._epoch.height > self._epoch.round_height:
+            age_ms = history.get_decision(self._epoch.height - 1).quorum_age_ms
+            self._remaining_target_seconds -= min(age_ms / 1000, self._remaining_target_seconds)
         self.losses = LossReports(environment, self._epoch)
         self.blocked_leaders = BlockedLeaders(environment, detector, self._epoch)
 
@@ -258,6 +262,8 @@ class Supervisor:
         has_quorum = progress.quorum_time is not None and self._epoch.attempt == 1
         if has_quorum and progress.vote_count >= self.target.vote_count:
             self._stragglers.record_announcement()
+        elif has_quorum and progress.vote_count >= progress.quorum:
+            self._stragglers.record_announcement(self._remaining_target_seconds)
 
     def handle_unreachable_cells(self, cells: PeerSet) -> None:
         """Take `cells` as blocked until their next report."""
