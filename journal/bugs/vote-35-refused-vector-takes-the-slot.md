@@ -31,6 +31,13 @@ This is from reading the code; no change was run. A wiped voter learns of its ad
   message. It would give one voter two acknowledged vectors, against "the first admitted vector wins". And a client that repeats its vector, as the API
   advises, would stay refused.
 
+A second examination, by a model, also changed nothing:
+
+- While the holders are silent, no safe fix exists. The run in which they are lost equals, up to that moment, the one in which they return with the acknowledged vector. In the second, freeing the slot is this bug.
+- Once every holder has answered or is removed, freeing it would break no promise. But it would not end the stall: a refused vector may count only if it is submitted again, and `TrainingLoop` takes `already_voted` as final.
+  `VoteIdsReply` also does not say how many fragments a holder has, so it would prove the loss only if none is left.
+- Two remedies were run in the simulator, with a quorum of 100% and the voter and its three holders wiped. The round became final after the first vector was submitted again, and also after the voter's removal.
+
 ## Test
 
 `tests/simulation/test_repeated_votes.py`:
