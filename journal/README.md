@@ -448,6 +448,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-944: a round whose quorum of votes was in a stored sum waited for ever for its holders](bugs/hang-944-summed-quorum-waits-for-its-holders.md)
 - [hang-1001: an idle network recorded no sum while its proposer had partial links](bugs/hang-1001-blocked-proposer-records-no-sum.md)
 - [hang-9302: rounds without a pause starve the repair of sums](bugs/hang-9302-rounds-starve-the-repair-of-sums.md)
+- [hang-9305: a holder that stopped just after its start delayed the abort](bugs/hang-9305-holder-stops-just-after-its-start.md)
+- [hang-9306: other phones' votes renewed the wait for a stopped phone](bugs/hang-9306-votes-renew-the-wait-for-a-stopped-phone.md)
+- [hang-9307: after the target's timeout, a new proposer began the straggler wait anew](bugs/hang-9307-straggler-wait-restarts-after-the-target-timeout.md)
+- [hang-9300074: a vote that came through the tunnel reached no executor](bugs/hang-9300074-tunneled-vote-reaches-no-executor.md)
 - [history-1, gateway-4: a new proposer closed the round without a running phone](bugs/history-1-new-proposer-omits-running-phone.md)
 - [history-2: a vector that got 409 was counted after a delayed request](bugs/history-2-refused-vector-counts-after-a-delayed-request.md)
 - [history-3: a second recovery named too late a round](bugs/history-3-second-recovery-names-too-late-a-round.md)
@@ -825,6 +829,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-100: the request that submitted a counted vote got 409 `vote_unknown`](bugs/vote-100-counted-vote-gets-vote-unknown.md)
 - [vote-101: a cell closed without acknowledged votes although their holders were running](bugs/vote-101-running-holder-counts-as-unreachable.md)
 - [vote-150: a forwarder can replay a tunnel frame](bugs/vote-150-forwarder-replays-a-frame.md) (superseded by [the ledger](decisions/ledger.md))
+- [vote-178: a delegate with partial links cost a fully connected voter its round](bugs/vote-178-delegate-misses-holders.md)
+- [vote-179: a round closed while a running phone waited at a cut-off gateway](bugs/vote-179-phone-turns-to-a-cut-off-gateway.md)
 - [vote-260: a half-open dial excludes a running server from a round](bugs/vote-260-half-open-dial.md)
 - [vote-280: a vector that got 409 was counted](bugs/vote-280-refused-vector-is-recovered.md)
 - [vote-300: the straggler timeout cuts off a vote that was submitted in time](bugs/vote-300-straggler-timeout-cuts-off-an-upload.md)

@@ -65,4 +65,4 @@ Another model, which had written none of the product, ran each scenario once on 
 | 9302, 9304 | They began before the [correction](checks-changed-after-0.3.0.md) of `final_before_confirmations`, so their histories have no starts of Java visits. | Without any Java phone, 9304 passes, and two rounds of 9302 lack one confirmation. In each, a registered Java phone had reported `CONFIRMED` before the first use. |
 | 9310 | `order_left_pending`: an upgrade of round 6 applied with round 9. | Four servers were down at the end of round 8. The `Final` of round 7 registered a server, whose release no poll had shown, so it left the order pending [by design](../bugs/operator-21-rolled-back-server-exits.md). The rule now excuses such a `Final`. |
 | 9310 | One acknowledged vote was omitted. | Its voter and the three other servers of a fault that stops one cell were down from 0.3 s after the acknowledgement until 4.5 s after the `Final`. It is the limit of seeds 8208 and 8220. |
-| 9300074, of the simulator | With partial links and a bare connected quorum, a round of 28 peers did not end in 600 s. It is open. | A checkpoint recovered the votes of peers 3 and 20, which are outside that quorum. Their executor got no fragment, and the tally ran into its timeout of 300 s. The next attempt recovered the vote of the partly linked peer 7, which no server of the quorum had, and waited again. Why the tunnel did not bring it was not traced. |
+| 9300074, of the simulator | With partial links and a bare connected quorum, a round of 28 peers did not end in 600 s. | A checkpoint recovered the votes of peers 3 and 20, which are outside that quorum. Their executor got no fragment, and the tally ran into its timeout of 300 s. The next attempt recovered the vote of the partly linked peer 7, which no server of the quorum had, and waited again. The cause is [hang-9300074](../bugs/hang-9300074-tunneled-vote-reaches-no-executor.md). |

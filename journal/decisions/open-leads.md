@@ -18,7 +18,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | --- | --- |
 | Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
 | `learn visit` takes one server's `labels_lost` as final. | That answer needs the reply of every server, but an outbound-only peer can bring the labels back later. The learner never reads that round again. |
-| Under partial links, a round lacks the votes of fully connected peers. | Seen twice with a straggler timeout of 10 s, and not traced. |
 | A gateway is paused behind a balancer without health checks. | One of four running phones missed one round, before the fix of [devices-2](../bugs/devices-2-shared-url-counted-as-one-server.md), which may be the cause. |
 | `peer backup` copies a stopped server whose blob files were deleted. | It probably exits with 0. |
 | A Java keyboard with `setBacklog` repairs a damaged state. | It discards the rounds since the first recovery, and does not learn them again. |
@@ -29,7 +28,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | lead | what is known |
 | --- | --- |
 | After a recovery, the first round runs under the backup's settings. | A raised `--minimum-label-votes` is pending again, so that round can publish a label of one vote. The manual says so, but the dry run does not. |
-| A running phone fails over to a cut-off gateway whose last report was empty. | That gateway grants leases for up to a minute, and the proposer awaits the phone for only 15 s for each silent one. |
 | A recovery adopts a proposal, its command is killed, and that server restarts. | Only `ballot_heights`, in memory, shows the recovery, so no server list may follow. Phones that differ then stop with an error. |
 | A Java state of 0.3.0 has no label archive, and a restore has lost a recovery's list that precedes its own. | The phone has no hash to compare. |
 | A Java state of 0.3.0 was last written by `skipRound`. | It keeps the root trie, and may spell with it once. |
@@ -54,7 +52,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | A keyboard reports readiness for a task whose minimum of votes exceeds the network's. | The `task publish` of 0.3.0 can order that. Java keyboards, and those that spell, then fail. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
-| After `--target-timeout`, a new proposer begins the straggler wait anew. | `handle_progress` records no announcement below the target. |
 | `learn visit` fetches old labels and tasks before it confirms. | A lost task file or a long backlog delays its confirmation. |
 | `TrainingLoop` on a running phone downloads an announced task between two votes. | A slow download delays the next vote, and an error restarts it at offset 0. |
 | `Repair._find_undecodable_rounds` includes the first round of a new task. | That round needs no earlier labels. |
@@ -62,7 +59,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | `audit` and `gateway publish` of 0.3.0 meet a chain of version 8. | In one run, they gave no wrong answer, but ended in a traceback after `--signed-reads`. |
 | The fastest servers drop out, and two of the other six have 384 kbit/s. | Once, a `Final` waited 107 s for the sum of 16 recovered votes of the full size. |
 | Of eight servers of 256 to 2,000 kbit/s, four are partly linked. | One round with votes of the full size took 443 s and 10 decisions, with alternating proposers; on `9959936f`, 334 s and 5. |
-| A gateway is silent, and a running phone stops. | `_departed` has one time for all phones, so each other phone's vote renews the wait, up to the straggler timeout and 30 s. |
 
 ## Possible costs
 
