@@ -1,4 +1,4 @@
-# devices-8: a phone on a thin link cancels its own upload (open)
+# devices-8: a phone on a thin link cancels its own upload (open in Java)
 
 ## Found
 
@@ -20,6 +20,26 @@ All on real processes with 50,000 probes, on a loaded machine, in one or two run
 
 The second form helps only where the whole vote fits into a gateway's 30 s for a body. Below that rate, the phone loses 30 s instead of 15 s before it turns to parts, and at 12 kbit/s it exceeds a visit's 120 s. So neither was kept. A gateway that kept the received prefix of a body would remove the loss at every rate, and for Java too, which lacks that socket option.
 
+## Fix in Python
+
+The phone reads from the kernel how many bytes the server has acknowledged. The 15 s count from the last progress, unless the rate so far is too low for the gateway's 30 s; then they count from the start, as before. So no rate pays for the gain. A kernel that does not report that number keeps the socket's timeout.
+
+One visit with a vote of 50,000 probes, three servers, and an uplink that `tc` limits. One run each, on a loaded machine:
+
+| phone | 40 kbit/s | 32 kbit/s | 24 kbit/s | 16 kbit/s |
+| --- | --- | --- | --- | --- |
+| Python, before | 41 s | 51 s | not run | 86 s (the tester's run) |
+| Python, after | 20 s | 25 s | 72 s | 86 s |
+| Java | 41 s | 52 s | not run | not run |
+
+## Still open
+
+Below about 26 kbit/s, the first request cannot succeed, and costs 15 s. Java cannot read the acknowledged bytes. These were considered for it, and not built:
+
+- A small send buffer and a counting socket. Android never asks the library for the socket, and the buffer would slow links with a long round trip.
+- A streamed body. The JDK then no longer repeats a request on a connection that the server has closed, as it often has while the vote was computed.
+- A longer timeout for a large body. Each silent gateway would cost up to 30 s more.
+
 ## Test
 
-`tests/clients/test_slow_upload.py`, which is expected to fail.
+`tests/clients/test_slow_upload.py`. Its Java test is expected to fail.
