@@ -17,7 +17,7 @@ from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.runtime import backup, host_record
-from tallynet.runtime.commit_counter import CommitRecord, write_commit_record
+from tallynet.runtime.commit_counter import RECORD_BYTES, CommitRecord, write_commit_record
 from tallynet.runtime.database import Owner
 from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.files import create_staging_directory
@@ -386,3 +386,59 @@ def test_phone_syncs_each_file_of_a_copied_directory(tmp_path, monkeypatch):
     PhoneDirectory(copy_path).load_phone(None)
 
     assert [path for path in paths if path.stat().st_ino not in synced_inodes] == []
+
+
+@pytest.mark.parametrize("name", ["blobs", "blobs/1", "blobs/2/62"])
+@pytest.mark.parametrize("is_running", [False, True])
+@run_async
+async def test_backup_fails_if_blob_files_were_deleted(peer_path, tmp_path, name, is_running):
+    """backup-40. After a start, the peer's status reports the missing data instead."""
+    command = [*BACKUP_COMMAND, peer_path, tmp_path / "backup"]
+    with contextlib.ExitStack() as resources:
+        storage = resources.enter_context(open_peer(peer_path))
+        for key in (Key(Table.BLOB, 1, b"a"), Key(Table.BLOB, 2, b"b")):
+            await write_batch(storage, WriteBatch({key: b"value"}, {}))
+        if not is_running:
+            resources.close()
+        (peer_path / "state" / name).rename(tmp_path / "deleted")
+
+        result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+
+    assert result.returncode == 1 and "blob files; expected 2" in result.stderr
+    assert not (tmp_path / "backup").exists()
+    with open_peer(peer_path):
+        pass
+    await asyncio.to_thread(run_command, "peer", "backup", peer_path, tmp_path / "backup")
+
+
+@pytest.mark.parametrize("is_old_release", [False, True])
+@run_async
+async def test_backup_expects_no_blob_that_the_peer_has_deleted(
+    peer_path, tmp_path, is_old_release
+):
+    """Release 0.3.0 overwrites only the start of the commit counter."""
+    keys = [Key(Table.BLOB, number, b"a") for number in (1, 2, 3)]
+    counter_path = peer_path / "state/peer.sqlite-commits"
+    with open_peer(peer_path) as storage:
+        await write_batch(storage, WriteBatch(dict.fromkeys(keys, b"value"), {}))
+        old_content = counter_path.read_bytes()
+        rows = dict.fromkeys(keys[::2], b"value")
+        await write_batch(storage, WriteBatch(rows, {Table.BLOB: 2}, deletions={keys[1]}))
+    if is_old_release:
+        content = counter_path.read_bytes()
+        counter_path.write_bytes(content[:RECORD_BYTES] + old_content[RECORD_BYTES:])
+
+    await asyncio.to_thread(run_command, "peer", "backup", peer_path, tmp_path / "backup")
+
+
+def test_backup_gives_up_if_each_snapshot_meets_a_decision(peer_path, tmp_path, monkeypatch):
+    """backup-40."""
+    asyncio.run(store_versions(peer_path, 1))
+    heights = iter(range(1_000))  # an unlimited repetition exhausts them
+    monkeypatch.setattr(backup, "_read_commit_record", lambda _: CommitRecord(1, next(heights)))
+    monkeypatch.setattr(backup, "_copy_closed_database", lambda _, path: path.touch())
+
+    output = run_command("peer", "backup", peer_path, tmp_path / "backup", exit_code=1)
+
+    assert "during each of 100 listings" in output
+    assert not (tmp_path / "backup").exists()

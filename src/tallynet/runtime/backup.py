@@ -13,8 +13,13 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 from tallynet.errors import OperatorError
-from tallynet.runtime.blob_files import PARTIAL_NAME, find_damaged_blob
-from tallynet.runtime.commit_counter import CommitRecord, get_counter_path, read_commit_record
+from tallynet.runtime.blob_files import PARTIAL_NAME, find_damaged_blob, is_blob_path
+from tallynet.runtime.commit_counter import (
+    CommitRecord,
+    get_counter_path,
+    read_blob_count,
+    read_commit_record,
+)
 from tallynet.runtime.commit_marker import STAMP_NAME, UNMATCHED_STAMP
 from tallynet.runtime.database import (
     DATABASE_NAME,
@@ -46,6 +51,7 @@ from tallynet.runtime.rollback_markers import COMMITS_NAME
 from tallynet.runtime.state_directory import QUARANTINE_NAME
 from tallynet.runtime.storage import Storage
 
+_MAX_SNAPSHOT_COUNT = 100
 # Entries of `state/`: databases, rollback markers, and incomplete files.
 _OMITTED_PATTERNS = (
     *("*.sqlite", "*.sqlite-*", "damaged-*", QUARANTINE_NAME),
@@ -107,6 +113,7 @@ def _copy_peer_files(peer_path: Path, destination: Path) -> None:
 
 def _copy_server_state(source: Path, destination: Path, owner: Owner) -> None:
     """The caller has copied most blobs, so that few are left for the database's snapshot."""
+    _check_blob_count(source)
     commit_count = _read_commit_record(source).commit_count
     _copy_database(source, destination)
     asyncio.run(_verify_database(destination, owner, commit_count))
@@ -115,6 +122,22 @@ def _copy_server_state(source: Path, destination: Path, owner: Owner) -> None:
             f"{source.parent / path} is damaged. Delete it, and repeat this command once the peer "
             "has fetched it again and its first_missing_round is null"
         )
+
+
+def _check_blob_count(source: Path) -> None:
+    """A peer deletes a file only after its counter has the lower count.
+
+    One that commits during the listing runs, so it notices a deleted file and reports the round.
+    """
+    with contextlib.suppress(FileNotFoundError), get_counter_path(source).open("rb") as file:
+        record, expected_count = read_commit_record(file.fileno()), read_blob_count(file.fileno())
+        count = sum(map(is_blob_path, _list_files(source.parent)))
+        if count < expected_count and read_commit_record(file.fileno()) == record:
+            raise OperatorError(
+                f"{source.parent} has {count:,} blob files; expected {expected_count:,}. Restart "
+                "the peer, which fetches the others again, and repeat this command once its "
+                "first_missing_round is null"
+            )
 
 
 def _list_files(directory: Path) -> list[Path]:
@@ -162,23 +185,29 @@ def _copy_database(source_path: Path, destination_path: Path) -> None:
     ):
         if not is_copied:
             with contextlib.closing(connect_database(source_path, is_writable=False)) as source:
-                while not _begin_snapshot(source, source_path, destination_path):
-                    source.rollback()
+                _begin_snapshot(source, source_path, destination_path)
                 source.backup(destination)
         replace_stamp(destination, UNMATCHED_STAMP)
 
 
-def _begin_snapshot(source: sqlite3.Connection, source_path: Path, destination_path: Path) -> bool:
-    """Begin a read transaction, and return whether the destination has the blobs of its state.
+def _begin_snapshot(source: sqlite3.Connection, source_path: Path, destination_path: Path) -> None:
+    """Begin a read transaction, and copy the blobs of its state that the destination lacks.
 
     Only a later decision lets the peer delete one of them, and the counter has it before that.
     """
-    record = _read_commit_record(source_path)
-    source.execute("BEGIN")
-    source.execute(SELECT_ROW, HEADER_KEY).fetchall()
-    paths = _list_files(source_path.parent)
-    is_current = _read_commit_record(source_path).decided_height == record.decided_height
-    return _copy_new_files(paths, source_path.parent, destination_path.parent) and is_current
+    for _ in range(_MAX_SNAPSHOT_COUNT):
+        record = _read_commit_record(source_path)
+        source.execute("BEGIN")
+        source.execute(SELECT_ROW, HEADER_KEY).fetchall()
+        paths = _list_files(source_path.parent)
+        is_current = _read_commit_record(source_path).decided_height == record.decided_height
+        if _copy_new_files(paths, source_path.parent, destination_path.parent) and is_current:
+            return
+        source.rollback()
+    raise OperatorError(
+        f"the peer has stored a decision or deleted a file during each of {_MAX_SNAPSHOT_COUNT} "
+        f"listings of {source_path.parent}; stop it, and repeat this command"
+    )
 
 
 def _copy_closed_database(source_path: Path, destination_path: Path) -> bool:

@@ -51,6 +51,15 @@ class BlobFiles:
     def list_names(self, round_number: int) -> list[bytes]:
         return list(self._names.get(round_number, ()))
 
+    def count_names(self) -> int:
+        return sum(map(len, self._names.values()))
+
+    def list_new_keys(self, batch: WriteBatch) -> list[Key]:
+        """Return the keys that `list_names` lacks, and whose files remain after `batch`."""
+        first_round = batch.truncations.get(Table.BLOB, 0)
+        keys = (key for key in batch.rows if key.number >= first_round)
+        return [key for key in keys if key.name not in self._names.get(key.number, ())]
+
     def read_row(self, key: Key) -> bytes | None:
         """Return None for a file that cannot be read. Only a damaged one leaves `list_names`."""
         if key.name not in self._names.get(key.number, ()):
@@ -184,6 +193,10 @@ def find_damaged_blob(state_path: Path) -> Path | None:
             if _decode_file(key, (path := files.get_path(key)).read_bytes()) is None:
                 return path.relative_to(state_path)
     return None
+
+
+def is_blob_path(path: Path) -> bool:
+    return path.parent.parent.name == BLOB_DIRECTORY_NAME and not path.suffix
 
 
 def split_batch(batch: WriteBatch) -> tuple[WriteBatch, WriteBatch]:

@@ -5,6 +5,8 @@ one. Neither is an error to it, so without this record, fsynced commits could va
 
 The record is synced after its commit, and before the peer acts on that commit. It can therefore be
 too low only by a commit that had no effect, and never too high.
+
+The number of blob files follows it, so that `peer backup` notices a deleted one.
 """
 
 import fcntl
@@ -27,13 +29,26 @@ class CommitRecord(NamedTuple):
 
 def read_commit_record(descriptor: int) -> CommitRecord:
     """A field that is absent or damaged is 0."""
-    content = os.pread(descriptor, RECORD_BYTES, 0).ljust(RECORD_BYTES, b"\0")
-    fields = _FIELD.iter_unpack(content)
-    return CommitRecord(*(value if value == ~complement else 0 for value, complement in fields))
+    return CommitRecord(*_read_fields(descriptor, RECORD_BYTES))
+
+
+def read_blob_count(descriptor: int) -> int:
+    """Return 0 if the last commit is of release 0.3.0, which overwrites only the record."""
+    commit_count, _, blob_commit_count, blob_count = _read_fields(descriptor, 2 * RECORD_BYTES)
+    return blob_count if blob_commit_count == commit_count else 0
 
 
 def write_commit_record(descriptor: int, record: CommitRecord) -> None:
-    os.pwrite(descriptor, b"".join(_FIELD.pack(value, ~value) for value in record), 0)
+    _write_fields(descriptor, *record)
+
+
+def _read_fields(descriptor: int, byte_count: int) -> list[int]:
+    fields = _FIELD.iter_unpack(os.pread(descriptor, byte_count, 0).ljust(byte_count, b"\0"))
+    return [value if value == ~complement else 0 for value, complement in fields]
+
+
+def _write_fields(descriptor: int, *values: int) -> None:
+    os.pwrite(descriptor, b"".join(_FIELD.pack(value, ~value) for value in values), 0)
 
 
 def get_counter_path(database_path: Path) -> Path:
@@ -58,5 +73,5 @@ class CommitCounter:
     def read_record(self) -> CommitRecord:
         return read_commit_record(self._descriptor)
 
-    def write_record(self, record: CommitRecord) -> None:
-        write_commit_record(self._descriptor, record)
+    def write_record(self, record: CommitRecord, blob_count: int) -> None:
+        _write_fields(self._descriptor, *record, record.commit_count, blob_count)

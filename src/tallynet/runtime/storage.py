@@ -107,9 +107,10 @@ class Storage:
             self._deleted_height = self._find_erased_height()
             # Nor has any file of the database.
             self.erased_height = 0 if self._checkpointer.is_due else self._deleted_height
-            self._counter.write_record(CommitRecord(self.commit_count, self._decided_height))
-            self._file_states = {str(file): file.stat() for file in list_database_files(path)}
             self._blobs = BlobFiles(path.parent)
+            record = CommitRecord(self.commit_count, self._decided_height)
+            self._counter.write_record(record, self._blobs.count_names())
+            self._file_states = {str(file): file.stat() for file in list_database_files(path)}
             self._thread = resources.enter_context(contextlib.closing(WriterThread()))
             self._resources = resources.pop_all()
 
@@ -168,6 +169,7 @@ class Storage:
         """
         batch, blob_batch = split_batch(batch)
         self._blobs.remove_names(blob_batch)
+        blob_count = self._blobs.count_names() + len(self._blobs.list_new_keys(blob_batch))
         is_erasure = any(key.table is Table.VOTE_IDS for key in batch.rows)
         for table, start in batch.discards.items():
             self._index.discard_keys(table, start)
@@ -210,7 +212,7 @@ class Storage:
                 self._blobs.write_files(blob_batch)
                 commit_batch(self._write_cursor, batch, header)
                 self._check_files()
-                self._counter.write_record(record)
+                self._counter.write_record(record, blob_count)
                 if self._markers is not None:
                     self._markers.write_record(record)
                 self._checkpointer.run_due_checkpoint(record.commit_count)
