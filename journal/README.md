@@ -248,6 +248,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [api-710: a tally request used the probe count of the previous task](bugs/api-710-tally-range-of-the-previous-task.md)
 - [api-711: a phone that could not write reports an earlier final round](bugs/api-711-full-disk-lowers-a-phones-round.md)
 - [A delegate's backlog delayed its pongs, and its voters uploaded again](bugs/backlog-delays-pongs.md)
+- [backup-40: a backup succeeded without deleted blob files, and could repeat for ever](bugs/backup-40-deleted-blobs-pass-the-backup.md)
 - [clients4-1, clients4-4 and phones-7: readiness depended only on a task's digest](bugs/clients4-1-ready-for-a-task-that-stops-the-learner.md)
 - [clients4-2 and phones-8: the download of an announced task cost a training loop its votes](bugs/clients4-2-announced-task-costs-a-loop-its-votes.md)
 - [clients4-3: `learn train` refused a checkpoint whose round awaited confirmations again](bugs/clients4-3-new-loop-refuses-a-kept-round.md)
@@ -468,7 +469,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [known-3: `learn export` printed a distilled row without any label](bugs/known-3-export-prints-distilled-without-labels.md)
 - [known-4: a restart lists a damaged blob again](bugs/known-4-restart-lists-a-damaged-blob-again.md)
 - [known-5: a cell of a few whole copies counts as fully redundant (open)](bugs/known-5-small-cell-has-a-null-status.md)
-- [known-6: a recovery cannot reach a key rotation over 1,000 orders after the backup (open)](bugs/known-6-recovery-cannot-reach-a-late-rotation.md)
+- [known-6: a recovery could not reach a key rotation over 1,000 orders after the backup](bugs/known-6-recovery-cannot-reach-a-late-rotation.md)
 - [labels-1: a late reply to an old poll refuted the reports of a mass loss](bugs/labels-1-stale-reply-refutes-a-loss.md)
 - [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)
 - [leads-2: a tally was reported as lost while servers had a whole copy](bugs/leads-2-recovery-ignores-unrecorded-sum.md)
@@ -672,6 +673,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ops-301: the status showed wrong vote counts](bugs/ops-301-status-showed-wrong-counts.md)
 - [ops-610: a server list could promise a minimum that an earlier order lowers](bugs/ops-610-server-list-ignored-unrecorded-orders.md)
 - [ops-620: the task of a failed command replaced one that was published after it](bugs/ops-620-failed-command-replaces-a-confirmed-task.md)
+- [orders-40: a concurrent command submitted an order that was reported as refused](bugs/orders-40-concurrent-command-submits-a-refused-order.md)
 - [outside-1: a Python phone on an IPv6-only network could not connect](bugs/outside-1-ipv6-only-phone.md)
 - [outside-2: a published TLS root disconnected phones for good](bugs/outside-2-tls-root-strands-phones.md)
 - [outside-3: the procedure for a lost volume silently disabled the gateway](bugs/outside-3-restore-disables-gateway.md)
@@ -718,6 +720,11 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [recovery-36: a repeated recovery dropped the revocation of an enrollment key](bugs/recovery-36-second-recovery-drops-a-revocation.md)
 - [recovery-37: an interrupted order for signed reads escaped its check](bugs/recovery-37-interrupted-order-escapes-its-check.md)
 - [recovery-38: a label archive that was ahead of the servers was not compared](bugs/recovery-38-archive-ahead-of-the-servers.md)
+- [recovery-41: the first round after a recovery published labels of one vote](bugs/recovery-41-first-round-has-the-old-minimum.md)
+- [recovery-42: a repeated quorum order was refused, with its other settings](bugs/recovery-42-refused-quorum-reverts-other-settings.md)
+- [recovery-43: a recovery did not name a task file that no backup has](bugs/recovery-43-missing-task-file-is-not-named.md)
+- [recovery-44: no server list followed a killed recovery whose server had restarted](bugs/recovery-44-restart-forgets-an-adopted-ballot.md)
+- [recovery-45: after an adopted proposal, a withdrawn settings order applied](bugs/recovery-45-adopted-proposal-lacks-the-withdrawal.md)
 - [reports-1: an accepted URL disconnected phones](bugs/reports-1-url-published-as-typed.md)
 - [reports-2: an enrollment key installed an obsolete server list](bugs/reports-2-enrollment-key-obsolete-list.md)
 - [reports-3: `gateway publish --add` could stop all receipts](bugs/reports-3-list-without-a-running-quorum.md)

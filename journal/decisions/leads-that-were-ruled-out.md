@@ -17,3 +17,9 @@ Ten of the [open leads](open-leads.md) on losses and wrong answers of servers we
 | A server of the old release joins in the `Final` that applies an upgrade. | The order stays pending, and the next `Final` refuses it: `test_order_waits_for_a_server_that_joins_with_the_final`. That test fails if the joining servers are left out of `find_unpolled_peers`. |
 | Under partial links, a rival proposer finishes checkpoints without the sums that the first has stored. | That costs little: in 292 of 300 simulated runs, the sum was recorded within 132 s. The other 8 had no rival, and showed [hang-1001](../bugs/hang-1001-blocked-proposer-records-no-sum.md). |
 | At cluster version 7, a split of six servers into two and four stalls a round. | It ends with the upgrade, so it is in the [manual](../../docs/failure-modes.md#while-030-remains). If the quorum needs the two servers' votes and outbound-only peers reach both sides, all 45 simulated splits stalled for 400 s at version 7, and ended within 99 s at version 8. If all peers vote, each of 135 ended within 41 s at version 7. |
+
+## The operator's tools
+
+| lead | why not |
+| --- | --- |
+| `cluster recover` skips the withdrawal of orders while the survivor still reports a healthy cause. | The withdrawal does not depend on the cause. `test_withdrawn_order_in_a_survivors_memory_never_applies` passed once without its wait, while that server reported `waiting_for_votes`. |

@@ -19,7 +19,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
 | `learn visit` takes one server's `labels_lost` as final. | That answer needs the reply of every server, but an outbound-only peer can bring the labels back later. The learner never reads that round again. |
 | A gateway is paused behind a balancer without health checks. | One of four running phones missed one round, before the fix of [devices-2](../bugs/devices-2-shared-url-counted-as-one-server.md), which may be the cause. |
-| `peer backup` copies a stopped server whose blob files were deleted. | It probably exits with 0. |
 | A Java keyboard with `setBacklog` repairs a damaged state. | It discards the rounds since the first recovery, and does not learn them again. |
 | A checkpoint's path is mistyped, and names an encrypted ZIP file. | `move_damaged_checkpoint` would rename that file. |
 
@@ -27,15 +26,8 @@ Each comes from reading the code unless it says otherwise, and some were read be
 
 | lead | what is known |
 | --- | --- |
-| After a recovery, the first round runs under the backup's settings. | A raised `--minimum-label-votes` is pending again, so that round can publish a label of one vote. The manual says so, but the dry run does not. |
-| A recovery adopts a proposal, its command is killed, and that server restarts. | Only `ballot_heights`, in memory, shows the recovery, so no server list may follow. Phones that differ then stop with an error. |
 | A Java state of 0.3.0 has no label archive, and a restore has lost a recovery's list that precedes its own. | The phone has no hash to compare. |
 | A Java state of 0.3.0 was last written by `skipRound`. | It keeps the root trie, and may spell with it once. |
-| `cluster recover` runs while the survivor still reports a healthy cause. | It skips `_withdraw_orders`, so it may submit an order that the dry run called withdrawn. |
-| An adopted proposal itself restores the quorum, and so has no withdrawal. | An order in a survivor's memory can apply after `select_recorded_orders`. The list of a killed and repeated command would carry it too. |
-| A recovery repeats a `--quorum-percent` order. | It is judged under the backup's target, and a refusal takes its other settings along. |
-| A recovery repeats a task order whose file no backup has. | Seen once: `first_missing_round` stayed set, and the command did not mention `task restore`. |
-| Two `settings set` run at once. | The second can submit the order of the first, which then reports a refusal. |
 | A phone repairs a damaged state, and 0.3.0 has published a further list after a recovery. | The shipped list may not name the replaced round, as the fix of [retest-34](../bugs/retest-31-faults-of-the-repair-of-phones.md) needs. |
 | A phone with a contradiction repairs a damaged state. | Java forgets it and the held result, without `discardRounds`. Python keeps a hash, but no certificate to send. |
 
@@ -55,7 +47,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | `learn visit` fetches old labels and tasks before it confirms. | A lost task file or a long backlog delays its confirmation. |
 | `TrainingLoop` on a running phone downloads an announced task between two votes. | A slow download delays the next vote, and an error restarts it at offset 0. |
 | `Repair._find_undecodable_rounds` includes the first round of a new task. | That round needs no earlier labels. |
-| `peer backup` repeats its snapshot while a decision falls into each listing of the blobs. | It has no limit. 200 files did not suffice to show it. |
 | `audit` and `gateway publish` of 0.3.0 meet a chain of version 8. | In one run, they gave no wrong answer, but ended in a traceback after `--signed-reads`. |
 | The fastest servers drop out, and two of the other six have 384 kbit/s. | Once, a `Final` waited 107 s for the sum of 16 recovered votes of the full size. |
 | Of eight servers of 256 to 2,000 kbit/s, four are partly linked. | One round with votes of the full size took 443 s and 10 decisions, with alternating proposers; on `9959936f`, 334 s and 5. |

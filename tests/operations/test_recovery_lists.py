@@ -10,7 +10,7 @@ import pytest
 
 from tallynet.client import Client
 from tallynet.cluster import key_orders
-from tallynet.cluster.ledger import read_ledger
+from tallynet.cluster.ledger import Ledger, read_ledger
 from tallynet.cluster.recovery import recover_network
 from tallynet.cluster.server_lists import (
     read_network_keyring,
@@ -19,6 +19,7 @@ from tallynet.cluster.server_lists import (
     submit_server_list,
 )
 from tallynet.cluster.tickets import import_phones
+from tallynet.protocol.records.settings_history import build_settings_order
 from tallynet.runtime.directory import read_genesis
 from tallynet.voter_protocol.keys import derive_signing_key
 from tests.clients.phones import PythonPhone
@@ -29,7 +30,6 @@ from tests.cluster.support import (
     wait_until,
 )
 from tests.gateway.processes import TASK, create_network
-from tests.operations.restorable_network import RestorableNetwork
 
 PUBLIC_KEYS = [derive_signing_key(bytes([number])).public_key for number in range(3)]
 
@@ -41,20 +41,6 @@ def run_peer(path):
             yield Client.from_peer_directory(path)
         finally:
             process.kill()
-
-
-@pytest.fixture
-def start_network(tmp_path):
-    with contextlib.ExitStack() as resources:
-
-        def start(server_count, phone_count=0, **settings):
-            settings["straggler_timeout_seconds"] = 1.0
-            context = create_network(tmp_path / "network", server_count, phone_count, **settings)
-            network = resources.enter_context(context)
-            network.start_servers(network.servers)
-            return RestorableNetwork(network, tmp_path / "backups")
-
-        yield start
 
 
 @pytest.mark.parametrize("has_old_ledger", [False, True])
@@ -260,18 +246,7 @@ def test_recovery_repeats_only_a_settings_order_that_was_seen_applied(start_netw
     assert len(network.client.get_settings().orders) == is_applied
 
 
-@pytest.mark.parametrize(
-    "is_refreshed",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, reason="upgrade-33: a ledger of 0.3.0 records no verdict"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_refreshed", [True, False])
 def test_ledger_of_release_0_3_0_learns_the_verdicts_that_it_has_skipped(
     start_network, is_refreshed
 ):
@@ -324,3 +299,14 @@ def test_certify_creates_no_second_authority(tmp_path):
 
         assert "has no gateway-authority.key" in run_command(*arguments, exit_code=1)
         assert list(network.directory.glob("gateway-authority.*")) == []
+
+
+@pytest.mark.parametrize("last_change", [{"quorum_percent": 100}, None])
+def test_ledger_of_release_0_3_0_keeps_no_order_before_a_doubtful_one(last_change):
+    """upgrade-33. The later order may have undone the first. None: it is not recorded."""
+    first = build_settings_order({"retained_round_count": 1}, 1)
+    last = build_settings_order(last_change or {"retained_round_count": 100}, 2)
+    ledger = Ledger(merged_height=9, applied_orders=[first])
+    (ledger.applied_orders if last_change else ledger.pending_orders).append(last)
+
+    assert ledger.withdraw_doubtful_orders(0) == [first, last]

@@ -1,9 +1,15 @@
 """Orders that `keys submit` or a recovery sends again."""
 
+import fcntl
+import subprocess
+import sys
+
 import pytest
 
+from tallynet.client import ApiError, Client
 from tallynet.cluster import key_orders
-from tests.cluster.support import run_command
+from tallynet.runtime.files import lock_directory
+from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command
 from tests.gateway.processes import create_network
 from tests.operations.restorable_network import RestorableNetwork
 
@@ -26,8 +32,12 @@ def test_submit_does_not_call_a_pending_settings_order_applied(network, tmp_path
     assert "has recorded order" in output and "has applied" not in output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-6: one message of orders")
-def test_recovery_reaches_a_rotation_beyond_one_message(network, tmp_path, monkeypatch):
+@pytest.mark.parametrize("lost_peers", [[], [1]])
+def test_recovery_reaches_a_rotation_beyond_one_message(
+    start_network, tmp_path, monkeypatch, lost_peers
+):
+    """known-6."""
+    network = start_network(1 + len(lost_peers), 1)
     monkeypatch.setattr(key_orders, "MAX_ORDER_COUNT", 2)
     orders = tmp_path / "orders.json"
     network.back_up_servers("backup")
@@ -36,5 +46,55 @@ def test_recovery_reaches_a_rotation_beyond_one_message(network, tmp_path, monke
     run_command("keys", "rotate", network.directory, "--output", orders)
     run_command("keys", "submit", network.peer_path, orders)
     network.restore_servers("backup")
+    for index in lost_peers:
+        network.network.kill_server(index)
+    options = ["--after-round=0", *(f"--lost={index}" for index in lost_peers)]
 
+    run_command("cluster", "recover", network.directory, network.peer_path, *options)
+
+    listing = network.client.get_members()
+    assert (len(listing.enrollment_keys), listing.removed) == (2, lost_peers)
+
+
+def test_submit_names_a_recovery_as_the_cause_of_a_skipped_order(network, tmp_path):
+    network.back_up_servers("backup")
+    run_command("settings", "set", network.directory, network.peer_path, "--retained-rounds=1")
+    orders = tmp_path / "orders.json"
+    run_command("keys", "add", network.directory, tmp_path / "enroller", "--output", orders)
+    network.restore_servers("backup")
     network.run_recovery(0)
+
+    output = " ".join(run_command("keys", "submit", network.peer_path, orders, exit_code=1).split())
+
+    assert "settings retained_round_count = 1, because a recovery has withdrawn it" in output
+
+
+def is_directory_locked(path):
+    try:
+        with lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB):
+            return False
+    except BlockingIOError:
+        return True
+
+
+def test_concurrent_command_does_not_submit_a_refused_order(network, monkeypatch):
+    """orders-40. The second command starts between the first one's signature and its request."""
+    processes = []
+    arguments = ("settings", "set", network.directory, network.peer_path)
+
+    def submit_during_second_command(*_):
+        monkeypatch.undo()
+        command = [sys.executable, "-m", "tallynet", *arguments, "--retained-rounds=50"]
+        is_blocked = is_directory_locked(network.directory)
+        processes.append(process := subprocess.Popen(command))
+        if not is_blocked:
+            process.wait(HANG_TIMEOUT_SECONDS)
+        raise ApiError(422, "invalid_order", "the order is invalid")
+
+    monkeypatch.setattr(Client, "submit_key_orders", submit_during_second_command)
+
+    assert "nothing changes" in run_command(*arguments, "--straggler-timeout=7", exit_code=1)
+
+    assert processes[0].wait(HANG_TIMEOUT_SECONDS) == 0
+    changes = [order.changes for order in network.client.get_settings().orders]
+    assert changes == [{"retained_round_count": 50}]

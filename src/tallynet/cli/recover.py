@@ -8,21 +8,24 @@ import click
 
 from tallynet.cli.options import EXISTING_DIRECTORY, SECONDS
 from tallynet.cli.signing import wait_for_status
-from tallynet.client import Client
+from tallynet.client import ApiError, Client
 from tallynet.cluster.damaged_peers import (
     describe_gap,
     read_last_stored_height,
 )
-from tallynet.cluster.key_orders import format_key_id
+from tallynet.cluster.key_orders import format_key_id, submit_orders
 from tallynet.cluster.ledger import Ledger, read_ledger
 from tallynet.cluster.recovery import (
     has_recovery_decision,
+    list_missing_task_files,
     list_overtaken_orders,
+    list_recovery_orders,
     record_applied_removals,
     recover_network,
     repeat_reverted_removals,
     repeat_revocation,
     require_key_orders,
+    select_refusable_settings,
     select_unremoved_peers,
     withdraw_doubtful_orders,
 )
@@ -72,6 +75,9 @@ def recover_without_quorum(
     first_status = client.get_status()
     last_round = first_status.last_final_round
     ledger = read_ledger(directory)  # before a signature merges the chain into it
+    minimum = ledger.find_doubtful_minimum(
+        first_status.key_sequence, first_status.minimum_label_votes
+    )
     doubtful = ledger.withdraw_doubtful_orders(first_status.key_sequence)
     if after_round != last_round:
         open_round = last_round + (2 if first_status.unconfirmed_decision_count else 1)
@@ -85,24 +91,32 @@ def recover_without_quorum(
             "and tallies that no remaining peer has. It applies the key orders of the ledger, and "
             "repeats the removals that the ledger has seen in a decision; other changes of keys "
             f"and members that no remaining peer has are reverted.{removal}"
-            f"{_describe_doubtful_orders(doubtful)} To accept that, add --after-round {last_round}"
+            f"{_describe_doubtful_orders(doubtful, minimum)} To accept that, add --after-round "
+            f"{last_round}"
         )
     ended_heights = recover_network(directory, client, lost_peers, timeout)
     # Even a proposal that the survivors have adopted can differ from one that lost peers chose.
     ballot_heights = client.prepare_recovery(timeout).ballot_heights
+    status = wait_for_status(client, lambda status: status.state == "ready", timeout)
     unremoved = select_unremoved_peers(client, set(lost_peers)) if lost_peers else set()
     if removed := set(lost_peers) - unremoved:
         _record_lost_peers(directory, removed)
-    status = wait_for_status(client, lambda status: status.state == "ready", timeout)
     if not unremoved:
         click.echo(_describe_outcome(client, status, ended_heights))
     heights = ended_heights if ballot_heights is None else ballot_heights
-    if doubtful and ended_heights and heights:
-        _withdraw_orders(directory, client, doubtful)
+    sequence = max((order.sequence for order in doubtful), default=0) if heights else 0
+    withdrawal = _prepare_withdrawal(directory, client, sequence)
     errors: list[str] = []
     is_published = True
     with _collect_error(errors):
         is_published = _publish_list(directory, client, heights, timeout)
+    with _collect_error(errors):
+        _submit_withdrawal(client, withdrawal, sequence, timeout)
+    with _collect_error(errors):
+        if sequence:
+            _report_withdrawal(directory, client, doubtful, minimum)
+        if heights:
+            _report_repeated_settings(client, ledger)
     with _collect_error(errors):
         require_key_orders(directory, client)
         _restore_overtaken_orders(directory, client, ledger, timeout)
@@ -160,36 +174,76 @@ def _restore_overtaken_orders(
         click.echo(f"Revoked enrollment key {key_id} again, since the chain lacked that order.")
 
 
+def _report_repeated_settings(client: Client, ledger: Ledger) -> None:
+    for file_digest in list_missing_task_files(client):
+        click.echo(
+            f"Warning: this server lacks the task file with SHA-256 {file_digest}. If no other "
+            "server has it, upload it with `tallynet task restore`.",
+            err=True,
+        )
+    if changes := select_refusable_settings(client, ledger):
+        click.echo(
+            "Warning: a round with too few votes can refuse these again: "
+            f"{format_changes(changes)}. `tallynet settings show` gives their state.",
+            err=True,
+        )
+
+
 def _describe_order(order: KeyOrder) -> str:
     if order.action == "configure":
         return format_changes(decode_changes(order))
     return f"{order.action} {format_key_id(order.public_key)}"
 
 
-def _describe_doubtful_orders(orders: list[KeyOrder]) -> str:
-    changes = "; ".join(format_changes(decode_changes(order)) for order in orders)
+def _describe_doubtful_orders(orders: list[KeyOrder], minimum: int | None) -> str:
+    kept = {"minimum_label_votes": minimum}
+    changes = "; ".join(format_changes(c) for c in map(decode_changes, orders) if c != kept)
     return (
         " The recovery withdraws the settings orders that the chain lacks and the ledger has not "
         f"seen applied, so give them again if you need them: {changes}."
-    ) * bool(orders)
+    ) * bool(changes) + f" It keeps the raised minimum_label_votes = {minimum}." * bool(minimum)
 
 
-def _withdraw_orders(directory: Path, client: Client, orders: list[KeyOrder]) -> None:
-    """The peers may have fetched or adopted a decision with some of `orders` meanwhile."""
+def _prepare_withdrawal(directory: Path, client: Client, sequence: int) -> tuple[KeyOrder, ...]:
+    """Return the orders that overtake `sequence`, unless the chain has passed it.
+
+    An adopted proposal lacks them. They enter the ledger, so that the server list carries them.
+    """
+    if (status := client.get_status()).key_sequence >= sequence:
+        return ()
+    orders = list_recovery_orders(directory, status)
+    try:
+        withdraw_doubtful_orders(directory, status)
+    except (OperatorError, OSError) as error:  # as in `_record_lost_peers`
+        click.echo(f"Warning: the ledger keeps the withdrawn settings orders: {error}", err=True)
+    return orders
+
+
+def _submit_withdrawal(
+    client: Client, orders: tuple[KeyOrder, ...], sequence: int, timeout_seconds: float
+) -> None:
+    try:
+        if client.get_status().key_sequence < sequence:
+            submit_orders(client, orders, timeout_seconds)
+    except ApiError:
+        if client.get_status().key_sequence < sequence:  # otherwise a peer's copy has preceded it
+            raise
+
+
+def _report_withdrawal(
+    directory: Path, client: Client, orders: list[KeyOrder], minimum: int | None
+) -> None:
+    """A decision can have recorded a peer's copy of one of `orders` before the withdrawal."""
     keyring = read_network_keyring(read_genesis(directory), client)
-    if recorded := [order for order in orders if order in keyring.orders]:
+    recorded = [order for order in orders if order in keyring.orders]
+    if accepted := [o for o in recorded if decode_changes(o) != {"minimum_label_votes": minimum}]:
         click.echo(
             "Warning: the peers had already accepted these settings, so they are not withdrawn: "
-            f"{'; '.join(map(_describe_order, recorded))}. `tallynet settings set` undoes them.",
+            f"{'; '.join(map(_describe_order, accepted))}. `tallynet settings set` undoes them.",
             err=True,
         )
-    if withdrawn := [order for order in orders if order not in recorded]:
-        click.echo(f"Warning:{_describe_doubtful_orders(withdrawn)}", err=True)
-    try:
-        withdraw_doubtful_orders(directory, keyring.sequence)
-    except (OperatorError, OSError) as error:  # as in `_record_lost_peers`
-        if keyring.sequence < orders[-1].sequence:
-            click.echo(f"Warning: the ledger keeps them for its next order: {error}", err=True)
+    if text := _describe_doubtful_orders([o for o in orders if o not in recorded], minimum):
+        click.echo(f"Warning:{text}", err=True)
 
 
 def _describe_outcome(client: Client, status: Status, ended_heights: range) -> str:

@@ -12,7 +12,7 @@ from tallynet.cluster.key_orders import (
     select_next_orders,
     submit_orders,
 )
-from tallynet.cluster.ledger import Ledger, read_ledger, write_ledger
+from tallynet.cluster.ledger import QUORUM_SETTINGS, Ledger, read_ledger, write_ledger
 from tallynet.cluster.removals import submit_batch
 from tallynet.cluster.server_lists import read_network_keyring
 from tallynet.cluster.signer import sign_as_operator
@@ -23,11 +23,13 @@ from tallynet.protocol.genesis import Removal
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.recovery_order import RecoveryOrder
-from tallynet.runtime.api.bodies import RecoveryRequest
+from tallynet.protocol.records.settings_history import SettingChanges, build_settings_order
+from tallynet.runtime.api.bodies import PeerStatus, RecoveryRequest
 from tallynet.runtime.directory import read_genesis
 from tallynet.runtime.files import lock_directory
 
 WITHDRAWAL_KEY = bytes(32)  # no key has it, so its revocation only consumes a sequence
+_TASK_FILE_TIMEOUT_SECONDS = 2.0
 
 
 def recover_network(
@@ -42,15 +44,16 @@ def recover_network(
     if status.genesis_digest != keyring.genesis_digest.hex():
         raise OperatorError(f"the peer at {client.api_url} belongs to another network")
     removals = [sign_as_operator(directory, Removal(index)) for index in indices]
-    key_orders = (
-        _build_recovery_ledger(directory, status.key_sequence).build_keyring(keyring).orders
-    )
-    height = status.undecided_height
+    key_orders, height = list_recovery_orders(directory, status), status.undecided_height
     while True:
         order = sign_as_operator(directory, RecoveryOrder(height, status.peer, indices))
         next_orders = select_next_orders(key_orders, client.get_status().key_sequence)
+        later_orders = (
+            o for o in key_orders if next_orders and o.sequence > next_orders[-1].sequence
+        )
+        rotations = [item for item in later_orders if item.action == "rotate"]
         try:
-            request = RecoveryRequest(order, removals, next_orders)
+            request = RecoveryRequest(order, removals, next_orders, rotations)
             height = client.submit_recovery(request, max(0, deadline - time.monotonic()))
         except ApiError as error:
             if error.code == "has_quorum":
@@ -58,23 +61,61 @@ def recover_network(
             raise OperatorError(f"the recovery has not finished: {error.message}") from error
 
 
-def withdraw_doubtful_orders(directory: Path, recorded_sequence: int) -> None:
+def list_recovery_orders(directory: Path, status: PeerStatus) -> tuple[KeyOrder, ...]:
+    first_keyring = Keyring.from_genesis(read_genesis(directory))
+    return _build_recovery_ledger(directory, status).build_keyring(first_keyring).orders
+
+
+def withdraw_doubtful_orders(directory: Path, status: PeerStatus) -> None:
     """After an adopted proposal, the server list or any later order would take them along."""
     with lock_directory(directory):
-        write_ledger(directory, _build_recovery_ledger(directory, recorded_sequence))
+        write_ledger(directory, _build_recovery_ledger(directory, status))
 
 
-def _build_recovery_ledger(directory: Path, recorded_sequence: int) -> Ledger:
+def _build_recovery_ledger(directory: Path, status: PeerStatus) -> Ledger:
     """Return the ledger without its doubtful orders, and with an order that overtakes them all.
 
-    A running peer or a file can still have one, and its signature stays valid.
+    A running peer or a file can still have one, and its signature stays valid. The last order also
+    keeps the values that the withdrawal, or the refusal of a repeated quorum, must not revert.
     """
-    doubtful = (ledger := read_ledger(directory)).withdraw_doubtful_orders(recorded_sequence)
+    ledger = read_ledger(directory)
+    changes = ledger.find_refusable_changes(status.key_sequence)
+    if minimum := ledger.find_doubtful_minimum(status.key_sequence, status.minimum_label_votes):
+        changes["minimum_label_votes"] = minimum
+    doubtful = ledger.withdraw_doubtful_orders(status.key_sequence)
     sequence = max((order.sequence for order in doubtful), default=0)
-    if sequence > ledger.build_keyring(Keyring.from_genesis(read_genesis(directory))).sequence:
+    last_sequence = ledger.build_keyring(Keyring.from_genesis(read_genesis(directory))).sequence
+    if changes:
+        order = build_settings_order(changes, max(sequence, last_sequence + 1))
+    else:
         order = KeyOrder(sequence, "revoke", WITHDRAWAL_KEY)
+    if order.sequence > last_sequence:
         ledger.pending_orders.append(sign_as_operator(directory, order))
     return ledger
+
+
+def select_refusable_settings(client: Client, ledger: Ledger) -> SettingChanges:
+    """Return the values that a lost round has applied, and that depend on a second quorum check."""
+    changes: SettingChanges = {}
+    for order in client.get_settings().orders:
+        is_repeated = order.sequence in ledger.effective_sequences and order.state != "applied"
+        if is_repeated and order.changes.keys() & QUORUM_SETTINGS:
+            changes |= order.changes
+        elif order.state != "refused":
+            changes = {name: value for name, value in changes.items() if name not in order.changes}
+    return changes
+
+
+def list_missing_task_files(client: Client) -> list[str]:
+    """Return the digests of the open and the announced task, if the server lacks their files."""
+    answer, digests = client.get_settings(), []
+    for settings in filter(None, (answer.settings, answer.announced_task)):
+        if settings.task_file_digest:
+            try:
+                client.read_task_file(settings.task_file_digest, _TASK_FILE_TIMEOUT_SECONDS)
+            except ApiError:
+                digests.append(settings.task_file_digest)
+    return digests
 
 
 def has_recovery_decision(client: Client, first_height: int) -> bool:

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from tallynet.client import ApiError, Client
 from tallynet.cluster.key_orders import append_order, send_orders, submit_orders
-from tallynet.cluster.ledger import read_ledger, write_ledger
+from tallynet.cluster.ledger import write_ledger
 from tallynet.cluster.server_lists import read_network_keyring, save_server_list, sign_server_list
 from tallynet.cluster.signer import Signer, open_signer
 from tallynet.errors import OperatorError
@@ -17,7 +17,6 @@ from tallynet.protocol.records.settings_history import (
     build_settings_order,
     decode_changes,
 )
-from tallynet.runtime.files import lock_directory
 
 
 def format_changes(changes: SettingChanges) -> str:
@@ -34,11 +33,17 @@ def order_settings(
         orders = list(signer.keyring.orders)
         if order is None:
             order = (orders := append_order(signer, build_settings_order(changes)))[-1]
-    try:
-        send_orders(client, orders)
-    except ApiError as error:
-        _withdraw_orders(directory, [list_order, order])
-        raise OperatorError(f"the order is refused, and nothing changes: {error}") from error
+        # Each command submits all pending orders, so the lock is held until the peer has answered.
+        ledger = signer.ledger
+        signer.phones.commit_changes()
+        write_ledger(directory, ledger)
+        try:
+            send_orders(client, orders)
+        except ApiError as error:
+            refused = (list_order, order)
+            ledger.pending_orders = [item for item in ledger.pending_orders if item not in refused]
+            write_ledger(directory, ledger)
+            raise OperatorError(f"the order is refused, and nothing changes: {error}") from error
     submit_orders(client, orders, timeout_seconds)
     if list_order is not None:
         save_server_list(directory, client, list_order)
@@ -69,11 +74,3 @@ def _sign_needed_list(directory: Path, client: Client, changes: SettingChanges) 
     if not (is_lowered and keyring.server_lists):
         return None
     return sign_server_list(directory, client, next_settings=new)[-1]
-
-
-def _withdraw_orders(directory: Path, orders: list[KeyOrder | None]) -> None:
-    """Otherwise the next command would submit them with its own."""
-    with lock_directory(directory):
-        ledger = read_ledger(directory)
-        ledger.pending_orders = [order for order in ledger.pending_orders if order not in orders]
-        write_ledger(directory, ledger)

@@ -2,6 +2,7 @@
 
 Any decision *records* a signed `configure` order, which is then pending. A later `Final` *applies*
 or *refuses* it, so the settings change only between two rounds. See journal/decisions/orders.md.
+The exception is a recovery, whose round gets some pending values at once.
 """
 
 import contextlib
@@ -258,6 +259,9 @@ class SettingsHistory:
     def apply_decision(self, decision: Decision) -> "SettingsHistory":
         """The caller has verified the signatures. Invalid verdicts raise `RemoteProtocolError`."""
         recorded = tuple(_record_orders(decision.key_orders, decision.round_number))
+        if decision.is_recovery:  # it has no verdicts
+            history = SettingsHistory(self.periods, (*self.orders, *recorded))
+            return history._apply_recovery(max(1, decision.round_number))
         if not (recorded or decision.order_verdicts):
             return self
         verdicts, first_round = Verdicts.from_decision(decision), decision.round_number + 1
@@ -278,6 +282,28 @@ class SettingsHistory:
             first_retained_round = self.compute_first_retained_round(decision.round_number - 1)
             periods = (_Period(first_round, settings, first_retained_round), *periods)
         return SettingsHistory(periods, (*orders, *recorded))
+
+    def _apply_recovery(self, round_number: int) -> "SettingsHistory":
+        """Give the open round the pending values that protect its voters, and set its duration.
+
+        A lost part of the chain may have applied them. `newest_settings` stays, so that the round's
+        `Final` judges the orders as usual.
+        """
+        *_, planned = self.iterate_planned_settings()
+        current, period = self.get_settings(round_number), self.periods[0]
+        settings = replace(
+            current,
+            minimum_label_votes=max(current.minimum_label_votes, planned.minimum_label_votes),
+            requires_signed_reads=planned.requires_signed_reads or current.requires_signed_reads,
+            straggler_timeout_seconds=planned.straggler_timeout_seconds,
+            target_participation_percent=planned.target_participation_percent,
+            target_timeout_seconds=planned.target_timeout_seconds,
+        )
+        if settings == current or current.cluster_version < VERSION_8:
+            return self
+        next_period = period._replace(first_round=round_number + 1)
+        open_period = period._replace(first_round=round_number, settings=settings)
+        return SettingsHistory((next_period, open_period, *self.periods), self.orders)
 
     def _find_period(self, round_number: int) -> _Period:
         for period in self.periods:

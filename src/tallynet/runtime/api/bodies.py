@@ -6,7 +6,7 @@ from msgspec import Meta, Struct, field
 
 from tallynet.protocol.genesis import Removal, Settings
 from tallynet.protocol.interface import Status
-from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
+from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, MAX_ROTATION_COUNT, KeyOrder
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.protocol.records.settings_history import RecordedOrder
 from tallynet.protocol.versions import FIRST_CLUSTER_VERSION
@@ -111,12 +111,14 @@ class FleetVersions(Struct, frozen=True):
     unreachable_peers: list[int]
 
 
-class RecoveryRequest(Struct, forbid_unknown_fields=True):
+class RecoveryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """What `tallynet cluster recover` has signed, and the orders that lead to its key."""
 
     order: RecoveryOrder
     removals: list[Removal]
     key_orders: Annotated[list[KeyOrder], Meta(max_length=MAX_ORDER_COUNT)] = []
+    # Those that follow `key_orders`, and so are left to a later decision.
+    rotations: Annotated[list[KeyOrder], Meta(max_length=MAX_ROTATION_COUNT)] = []
 
 
 class RegisteredPhones(Struct):
@@ -126,7 +128,7 @@ class RegisteredPhones(Struct):
 
 class RecoveryResult(Struct):
     height: int  # it is above that of the order
-    # Those at which a recovery's ballot of this process has proposed; release 0.3.0 omits them.
+    # Those at which a recovery's ballot of this peer has proposed; release 0.3.0 omits them.
     ballot_heights: list[int] | None = None
 
 

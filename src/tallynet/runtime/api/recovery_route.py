@@ -1,5 +1,6 @@
 """`POST /v1/recovery`, through which the operator ends a height that has no quorum."""
 
+import contextlib
 import time
 from functools import partial
 
@@ -14,10 +15,12 @@ from tallynet.runtime.api.exchange import ApiError, Request, Response, build_jso
 from tallynet.runtime.api.parameters import parse_timeout
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
+from tallynet.runtime.files import replace_file
 from tallynet.runtime.logs import log_warning
 
 DEFAULT_RECOVERY_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.5
+_BALLOT_HEIGHTS_NAME = "recovery-heights.json"
 
 
 class RecoveryRoute:
@@ -25,6 +28,7 @@ class RecoveryRoute:
         self._driver = driver
         self._peer = driver.peer
         self._ballot_heights: set[int] = set()  # an adopted decision does not show the recovery
+        self._heights_path = driver.directory.state_path / _BALLOT_HEIGHTS_NAME
 
     def list_routes(self) -> list[Route]:
         return [
@@ -56,7 +60,21 @@ class RecoveryRoute:
         return self._build_result(height)
 
     def _build_result(self, height: int) -> Response:
-        return build_json_response(RecoveryResult(height, sorted(self._ballot_heights)))
+        return build_json_response(RecoveryResult(height, self._read_ballot_heights()))
+
+    def _read_ballot_heights(self) -> list[int]:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            content = self._heights_path.read_bytes()
+            self._ballot_heights |= msgspec.json.decode(content, type=set[int])
+        return sorted(self._ballot_heights)
+
+    def _record_ballot_height(self, height: int) -> None:
+        """It precedes the proposal, so that a command that is repeated after a restart finds it."""
+        self._ballot_heights.add(height)
+        try:
+            replace_file(self._heights_path, msgspec.json.encode(self._read_ballot_heights()))
+        except OSError as error:
+            log_warning("recovery_height_not_saved", reason=str(error))
 
     async def _wait_for_progress(self, deadline: float, obstacle: str) -> None:
         self._driver.schedule_flush()
@@ -69,14 +87,20 @@ class RecoveryRoute:
         keyring, order = self._peer.keyring, body.order
         key_orders = keyring.select_orders(body.key_orders)
         keyring = keyring.apply_orders(key_orders)
-        if not (keyring.is_authorized(order) and all(map(keyring.is_authorized, body.removals))):
+        signer = keyring.apply_orders(keyring.select_orders(body.rotations))
+        if not (signer.is_authorized(order) and all(map(signer.is_authorized, body.removals))):
             raise ApiError(422, "invalid_signature", "the operator has not signed this recovery")
         if reason := self._find_mismatch(order, body):
             raise ApiError(422, "invalid_order", reason)
         registered = self._peer.registry.members
-        removals = tuple(removal for removal in body.removals if removal.index in registered)
+        # Those of a later key await the decision that records its rotation.
+        removals = tuple(
+            item
+            for item in body.removals
+            if item.index in registered and keyring.is_authorized(item)
+        )
         lost_peers = PeerSet.from_indices(order.lost_peers)
-        report_proposal = partial(self._ballot_heights.add, order.height)
+        report_proposal = partial(self._record_ballot_height, order.height)
         return RecoveryPlan(lost_peers, removals, key_orders, report_proposal)
 
     def _find_mismatch(self, order: RecoveryOrder, body: RecoveryRequest) -> str:

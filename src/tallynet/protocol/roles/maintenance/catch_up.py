@@ -232,7 +232,8 @@ class CatchUp:
     def _store_last_labels(self, decisions: list[Decision], page: HistoryPage) -> None:
         """If this peer has yet to apply the settings of their round, they are searched later."""
         finals = [(item, item.outcome) for item in decisions if isinstance(item.outcome, Final)]
-        if finals and not any(decision.order_verdicts for decision, _ in finals[:-1]):
+        has_recovery = any(decision.is_recovery for decision in decisions)
+        if finals and not (has_recovery or any(item.order_verdicts for item, _ in finals[:-1])):
             decision, final = finals[-1]
             self._store_labels(decision.round_number, final, page.labels)
 
