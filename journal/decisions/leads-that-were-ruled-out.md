@@ -23,3 +23,9 @@ Ten of the [open leads](open-leads.md) on losses and wrong answers of servers we
 | lead | why not |
 | --- | --- |
 | `cluster recover` skips the withdrawal of orders while the survivor still reports a healthy cause. | The withdrawal does not depend on the cause. `test_withdrawn_order_in_a_survivors_memory_never_applies` passed once without its wait, while that server reported `waiting_for_votes`. |
+
+## Phones
+
+| lead | why not |
+| --- | --- |
+| A vote whose upload has begun keeps its report of readiness, even if it is then refused. | By reading: the phone has signed that it can vote on the announced task, which does not depend on that vote. A confirmation carries the same report without any vote. |

@@ -17,19 +17,12 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | lead | what is known |
 | --- | --- |
 | Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
-| `learn visit` takes one server's `labels_lost` as final. | That answer needs the reply of every server, but an outbound-only peer can bring the labels back later. The learner never reads that round again. |
 | A gateway is paused behind a balancer without health checks. | One of four running phones missed one round, before the fix of [devices-2](../bugs/devices-2-shared-url-counted-as-one-server.md), which may be the cause. |
-| A Java keyboard with `setBacklog` repairs a damaged state. | It discards the rounds since the first recovery, and does not learn them again. |
-| A checkpoint's path is mistyped, and names an encrypted ZIP file. | `move_damaged_checkpoint` would rename that file. |
 
 ## Possible wrong answers and leaks
 
 | lead | what is known |
 | --- | --- |
-| A Java state of 0.3.0 has no label archive, and a restore has lost a recovery's list that precedes its own. | The phone has no hash to compare. |
-| A Java state of 0.3.0 was last written by `skipRound`. | It keeps the root trie, and may spell with it once. |
-| A phone repairs a damaged state, and 0.3.0 has published a further list after a recovery. | The shipped list may not name the replaced round, as the fix of [retest-34](../bugs/retest-31-faults-of-the-repair-of-phones.md) needs. |
-| A phone with a contradiction repairs a damaged state. | Java forgets it and the held result, without `discardRounds`. Python keeps a hash, but no certificate to send. |
 
 ## Possible stalls
 
@@ -41,11 +34,8 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Two soaks of 30 peers during the speed work | In one, three removals took minutes, and failed `membership_change_missing`. In the other, rounds with wrong rates took 60 to 74 s. Neither was compared with 0.3.0. |
 | Simulator seed 7300092 | It exceeded its budget of aborts under partial links on a developer's tree, and passed before and after. |
 | Simulator seed 12 at cluster version 7 | It missed the limit of the phase with partial links on `a103d76e`, and passes on `c0a90feb`, perhaps only by timing. The tunnel needs version 8. |
-| A keyboard reports readiness for a task whose minimum of votes exceeds the network's. | The `task publish` of 0.3.0 can order that. Java keyboards, and those that spell, then fail. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
-| `learn visit` fetches old labels and tasks before it confirms. | A lost task file or a long backlog delays its confirmation. |
-| `TrainingLoop` on a running phone downloads an announced task between two votes. | A slow download delays the next vote, and an error restarts it at offset 0. |
 | `Repair._find_undecodable_rounds` includes the first round of a new task. | That round needs no earlier labels. |
 | `audit` and `gateway publish` of 0.3.0 meet a chain of version 8. | In one run, they gave no wrong answer, but ended in a traceback after `--signed-reads`. |
 | The fastest servers drop out, and two of the other six have 384 kbit/s. | Once, a `Final` waited 107 s for the sum of 16 recovered votes of the full size. |
@@ -57,7 +47,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 - `gateway import` needs one decision for each run of indices, so interleaved tickets of two cohorts take one for each phone.
 - Task files are deleted by their modification time. After a backward clock step, one may be downloaded again.
 - A 503 for old labels delays a running phone's other requests to that URL.
-- A vote whose upload has begun keeps its report of readiness, even if it is then refused.
 
 ## Not run
 
