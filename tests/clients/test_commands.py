@@ -5,11 +5,20 @@ import zipfile
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from tallynet.learning.checkpoint import move_damaged_checkpoint
+from tallynet.learning.checkpoint import (
+    move_damaged_checkpoint,
+    restore_checkpoint,
+    save_checkpoint,
+)
+from tallynet.learning.checkpoint_store import ChainMismatchError
+from tallynet.learning.keyboard.learner import Keyboard
 from tallynet.learning.text_task import read_text_task
+from tallynet.learning.visiting_learner import VisitingLearner
 from tallynet.phone import Application, FinalLabels, Outcome, Phone
 from tallynet.phone.label_archive import LabelArchive
+from tallynet.voter_protocol.statements import Task
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, generate_vote, run_command, wait_until
 from tests.gateway.processes import create_network
 
@@ -160,6 +169,24 @@ def test_learning_visit_refuses_another_task_before_it_writes_or_votes(text_netw
     assert "has another task" in output
     assert not (tmp_path / "3.npz").exists()
     assert not text_network.clients[0].get_attendance().is_voting
+
+
+@pytest.mark.parametrize("is_decided_again", [False, True])
+def test_learner_without_the_open_task_first_compares_its_checkpoint_with_the_chain(
+    text_network, tmp_path, is_decided_again
+):
+    """ops4-4: a recovery has replaced the checkpoint's round, and has undone a task switch."""
+    task, directory = read_text_task(tmp_path / "shared.task"), text_network.get_path(3)
+    model = Keyboard(task, tmp_path / "3.txt")
+    VisitingLearner(model, task, directory, path := tmp_path / "3.npz")
+    header = restore_checkpoint(path, model, task.compute_digest())
+    save_checkpoint(path, model, replace(header, round=1, decision_hash="replaced"))
+    learner = VisitingLearner(model, task, directory, path)
+    if is_decided_again:
+        learner.accept_lost_round(1, "other")
+
+    with pytest.raises(ChainMismatchError, match="with a new checkpoint"):
+        learner.select_task(Task(5, 5, "earlier"), 3)
 
 
 def test_visit_names_the_failure_of_each_server(tmp_path):

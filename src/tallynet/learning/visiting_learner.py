@@ -107,6 +107,9 @@ class VisitingLearner(LabelArchive):
     def select_task(self, task: Task, minimum_label_votes: int) -> bool:
         self._open_task, self._minimum_label_votes = task, minimum_label_votes
         if not self.has_task(task):
+            # A recovery may be the cause. The visit has fetched that round if it is final.
+            if self.completed_round and not self._check_completed_round():
+                raise self._describe_mismatch("is not final on this phone")
             self._check_open_task()
         return True
 
@@ -130,10 +133,7 @@ class VisitingLearner(LabelArchive):
         if self._deferred_state is not None:
             self._tasks.resume_learner(self._header, self._deferred_state)
             self._deferred_state = None
-        completed = self.read_labels(number := self.completed_round)
-        actual_hash = completed.decision_hash if completed else self._lost_round_hashes.get(number)
-        if actual_hash and self._header.decision_hash not in (None, actual_hash):
-            raise self._describe_mismatch("has another decision on this phone")
+        self._check_completed_round()
         digests = {
             number: digest
             for number in range(self.completed_round + 1, self.find_last_round() + 1)
@@ -144,6 +144,14 @@ class VisitingLearner(LabelArchive):
                 numbers = list(group)
                 self._enter_round(numbers[0], digest)
                 self._learn_rounds(range(self.completed_round + 1, numbers[-1] + 1))
+
+    def _check_completed_round(self) -> bool:
+        """Return whether the phone has the checkpoint's round. Raise if its decision differs."""
+        completed = self.read_labels(number := self.completed_round)
+        actual_hash = completed.decision_hash if completed else self._lost_round_hashes.get(number)
+        if actual_hash and self._header.decision_hash not in (None, actual_hash):
+            raise self._describe_mismatch("has another decision on this phone")
+        return actual_hash is not None
 
     def _enter_round(self, round_number: int, task_digest: str) -> None:
         """Give the learner the task of that round. It may be the first one of that task."""
