@@ -9,7 +9,7 @@ known issues would claim bugs that may not exist, and dropping them would lose t
 | No fix can remove it, or it ends with an upgrade. | The manual, such as [While 0.3.0 remains](../../docs/failure-modes.md#while-030-remains) |
 | It comes from reading, or was seen once. | This page |
 
-Of 12 items that got a test while sorting, 10 were real; three of those are fixed. A repeated download of an unusable task did not show, nor did the paused gateway below. So the rest deserve a run.
+Of 12 items that got a test while sorting, 10 were real; three of those are fixed. A repeated download of an unusable task did not show, nor did a paused gateway behind a balancer. So the rest deserve a run.
 Each comes from reading the code unless it says otherwise, and some were read before later fixes. Delete a line once it has a test or is ruled out.
 
 ## Possible losses
@@ -17,7 +17,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | lead | what is known |
 | --- | --- |
 | Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
-| A gateway is paused behind a balancer without health checks. | One of four running phones missed one round, before the fix of [devices-2](../bugs/devices-2-shared-url-counted-as-one-server.md), which may be the cause. |
 
 ## Possible wrong answers and leaks
 
