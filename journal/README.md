@@ -464,11 +464,12 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [history-10: a step of the time of day caused or hid a stall](bugs/history-10-clock-step-falsifies-health.md)
 - [keepers-1: absent servers reduced the tolerated loss](bugs/keepers-1-absent-servers-reduce-the-tolerated-loss.md)
 - [keepers-2: at cluster version 7, a server that is no keeper erased the last votes](bugs/keepers-2-former-keeper-erases-at-version-7.md)
+- [keepers-3: the tolerated loss can take every reachable server (open)](bugs/keepers-3-loss-of-every-reachable-server.md)
 - [known-1: `keys submit` called a pending settings order applied](bugs/known-1-submit-calls-a-pending-order-applied.md)
 - [known-2: a phone never synced its copied directory](bugs/known-2-phone-syncs-no-copied-key.md)
 - [known-3: `learn export` printed a distilled row without any label](bugs/known-3-export-prints-distilled-without-labels.md)
 - [known-4: a restart lists a damaged blob again](bugs/known-4-restart-lists-a-damaged-blob-again.md)
-- [known-5: a cell of a few whole copies counts as fully redundant (open)](bugs/known-5-small-cell-has-a-null-status.md)
+- [known-5: a cell of a few whole copies counted as fully redundant](bugs/known-5-small-cell-has-a-null-status.md)
 - [known-6: a recovery could not reach a key rotation over 1,000 orders after the backup](bugs/known-6-recovery-cannot-reach-a-late-rotation.md)
 - [labels-1: a late reply to an old poll refuted the reports of a mass loss](bugs/labels-1-stale-reply-refutes-a-loss.md)
 - [leads-1: one newer backup made a recovery erase the votes of a tally](bugs/leads-1-recovery-erases-votes.md)

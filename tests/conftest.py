@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tallynet.cluster.launcher import start_cluster
+from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tests.browser import open_page
@@ -61,6 +62,12 @@ def unrecorded_sums():
         patch.setattr(HeightStates, "demand_fold", demand_open_fold)
         patch.setattr(FoldDriver, "has_work", False)
         yield patch.undo
+
+
+@pytest.fixture
+def unreported_small_cells(monkeypatch):
+    """The status ignores the size of a cell, which would mask every other cause in a small one."""
+    monkeypatch.setattr(ClientRequests, "_find_small_cell_round", lambda _: None)
 
 
 @pytest.fixture

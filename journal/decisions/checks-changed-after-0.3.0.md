@@ -160,3 +160,9 @@ These asserted the null status that [keepers-1](../bugs/keepers-1-absent-servers
 | --- | --- |
 | `test_damaged_round_that_the_servers_have_lost_is_skipped` | Two servers answer `labels_lost`, since one no longer suffices ([phones-2](../bugs/phones-2-one-server-declares-labels-lost.md)). The assertion is the same. |
 | `test_phone_with_a_damaged_state_discards_the_rounds_that_its_shipped_list_replaces` | It deletes the [new copy of the state](../bugs/phones-3-repaired-state-forgets-its-chain.md), so that it still covers the repair without one. The assertions are the same. |
+
+## With the report of small cells
+
+Since the fix of [known-5](../bugs/known-5-small-cell-has-a-null-status.md), cells of 3 to 6 holders report every unsummed vote. That would block the set-up of some tests, and satisfy others for the wrong reason.
+The fixture `unreported_small_cells` disables only this report, so their steps and assertions are unchanged. It applies to `test_silent_servers.py`, two tests each of `test_votes_from_voters.py` and `test_tolerated_loss.py`,
+and `test_fast_rounds_leave_no_round_missing`, whose case with cells of 4 no longer holds for the product. The test of known-5 waited for a null status with a vote in an idle round; it now requires a missing round, no checkpoint, and a null status once the sum is stored.

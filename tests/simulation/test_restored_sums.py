@@ -391,3 +391,20 @@ def test_server_that_is_no_longer_a_keeper_keeps_the_last_votes(version):
 
     read_tally(simulation, absent[0], 1)  # only the lost disks had the later rounds
     assert 1 not in simulation.nodes[absent[0]].process.peer.requests.list_lost_rounds()[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="keepers-3: only servers store it")
+def test_tally_survives_the_loss_of_every_server_that_was_reachable():
+    """The loss takes 30% of the 17 peers, and 5 of the 8 servers."""
+    simulation, servers, peers = start_servers(8, 9)
+    simulation.stop_peers(absent := servers[5:])
+    run_round(simulation, sorted(set(peers) - set(absent)))
+    wait_for_sum(simulation)
+    for server in servers[:5]:
+        simulation.wipe_peer(server)
+
+    simulation.start_peers(servers)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+
+    tally, is_lost = poll_tally(simulation, absent[0], 60)
+    assert tally is not None and not is_lost

@@ -22,7 +22,7 @@ from tests.simulation.support import (
     synchronize_unix_clocks,
 )
 
-pytestmark = pytest.mark.usefixtures("unrecorded_sums")
+pytestmark = pytest.mark.usefixtures("unrecorded_sums", "unreported_small_cells")
 PEER_COUNT = 16
 DETECTION_SECONDS = 60  # a new heartbeat root, and its timeout
 

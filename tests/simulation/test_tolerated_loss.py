@@ -123,6 +123,7 @@ def resume_peers(simulation, peers):
 
 @pytest.mark.parametrize("version", VERSIONS)
 @pytest.mark.parametrize("seed", range(12))
+@pytest.mark.usefixtures("unreported_small_cells")
 def test_null_status_means_that_all_data_survives(seed, version, monkeypatch):
     random = Random(seed)
     members = draw_roster(random, random.choice([12, 20, 30, 44]))
@@ -154,6 +155,7 @@ def test_votes_survive_the_loss_of_fast_servers_beside_thin_ones(version, monkey
 
 
 @pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.usefixtures("unreported_small_cells")
 def test_votes_survive_the_loss_of_a_cohort_after_another_has_returned(version, monkeypatch):
     """mass-2"""
     members = build_members(12, 18, cohorts="a" * 4 + "b" * 8 + "c" * 9 + "d" * 9)
@@ -322,13 +324,20 @@ def test_tally_of_an_outage_survives_the_loss_among_all_servers(
         assert read_blob_indices(simulation, simulation.chain.get_ledger(1).sum, survivors)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-5: whole copies always count")
-def test_null_status_means_that_a_small_cell_survives_a_random_loss(monkeypatch):
-    """The loss takes 9 of 30 servers. It may take all holders in 1 of 1,000 draws."""
-    simulation = start_fleet(build_members(30, 0), monkeypatch, holders_per_cell=3)
-    admit_votes(simulation, [0])
+@pytest.mark.parametrize("cell_size", [3, 4, 7])
+def test_null_status_means_that_a_small_cell_survives_a_random_loss(cell_size, monkeypatch):
+    """known-5. The loss takes 9 of 30 servers. It may take all holders in 1 of 1,000 draws."""
+    simulation = start_fleet(build_members(30, 0), monkeypatch, holders_per_cell=cell_size)
     wait_for_shares(simulation, REPAIR_SECONDS)
-
+    admit_votes(simulation, [0])
     holder_count = len({peer for peer, *_ in read_fragments(simulation, 1)})
-    is_summed = 0 in simulation.chain.get_ledger(1).summed_voters
-    assert is_summed or math.comb(9, holder_count) / math.comb(30, holder_count) < 1 / 1_000
+    is_exposed = math.comb(9, holder_count) / math.comb(30, holder_count) > 1 / 1_000
+    assert is_exposed == (cell_size < 7)
+    for _ in range(DETECTION_SECONDS):
+        assert is_round_missing(simulation, range(30)) == is_exposed
+        simulation.scheduler.advance_time(1)
+    assert not list_checkpoints(simulation)
+
+    run_round(simulation, range(30))
+    wait_for_shares(simulation, REPAIR_SECONDS)
+    assert (simulation.chain.get_ledger(1).sum is not None) == is_exposed

@@ -198,6 +198,7 @@ def list_first_holders(simulation):
 @pytest.mark.parametrize("is_cut", [False, True], ids=["stopped", "cut_off"])
 @pytest.mark.parametrize("is_reader_a_phone", [False, True], ids=["server", "phone"])
 @pytest.mark.parametrize("server_count", [6, 12])
+@pytest.mark.usefixtures("unreported_small_cells")
 def test_tally_is_recomputed_while_all_holders_of_a_cell_are_down(
     server_count, is_reader_a_phone, is_cut
 ):
@@ -215,6 +216,7 @@ def test_tally_is_recomputed_while_all_holders_of_a_cell_are_down(
 
 
 @pytest.mark.usefixtures("unrecorded_sums")
+@pytest.mark.usefixtures("unreported_small_cells")
 def test_reads_of_an_unavailable_tally_cause_one_checkpoint():
     simulation, servers, phones = start_with_phone_votes(6, 12, holders_per_cell=3)
     holders = list_first_holders(simulation)

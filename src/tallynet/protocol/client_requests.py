@@ -63,6 +63,7 @@ from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.task_files.service import TaskFiles
+from tallynet.protocol.versions import VERSION_8
 from tallynet.tally.accuracy import FleetAccuracy, decode_accuracy
 from tallynet.tally.labels import Labels
 from tallynet.tally.paged_tally import PagedTally
@@ -344,8 +345,17 @@ class ClientRequests:
             self._history.epoch.round_number if awaits_fragments else None,
             self.find_unrepaired_round(),
             self._repair.silent_servers.find_missing_round(),
+            self._find_small_cell_round(),
         )
         return min(filter(None, rounds), default=None)
+
+    def _find_small_cell_round(self) -> int | None:
+        """A rolling upgrade from version 7 waits for a null status while the rounds continue."""
+        epoch, attempt = self._history.epoch, self._get_attempt()
+        if epoch.settings.cluster_version < VERSION_8:
+            return None
+        has_votes = attempt is not None and attempt.holder.has_small_cell_votes()
+        return self._repair.find_small_cell_round() or (epoch.round_number if has_votes else None)
 
     def _diagnose_round(self) -> tuple[Cause, Progress]:
         return diagnose_round(

@@ -75,6 +75,16 @@ def compute_storage_requirement(layout: Layout, cell: Cell) -> StorageRequiremen
     return StorageRequirement(minimum, count if minimum <= count else holder_count)
 
 
+@lru_cache(maxsize=4)
+def is_cell_too_small(layout: Layout, holder_count: int) -> bool:
+    """Return whether a random loss at the height of `layout` can take all `holder_count` holders.
+
+    Only the status depends on this: a fold for each vote of such a cell would never end.
+    """
+    loss = _build_loss(layout, layout.fleet_rule.servers - layout.leaving)
+    return loss.count_random_cell_losses(holder_count) >= holder_count
+
+
 def _build_loss(layout: Layout, running: PeerSet) -> ToleratedLoss:
     present = layout.reachable - layout.leaving
     return build_tolerated_loss(layout.placement.registry.table, present, len(running))

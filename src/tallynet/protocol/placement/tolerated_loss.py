@@ -108,8 +108,11 @@ class ToleratedLoss:
 
     def count_random_survivors(self, holder_count: int) -> int:
         """It is at least 1: a cell of a few holders can do no more than store whole copies."""
+        return max(1, holder_count - self.count_random_cell_losses(holder_count))
+
+    def count_random_cell_losses(self, holder_count: int) -> int:
         arguments = (len(self._members), self.peer_count, holder_count, RANDOM_MARGIN_DEVIATIONS)
-        return max(1, holder_count - min(_bound_sample(*arguments), self.server_count))
+        return min(_bound_sample(*arguments), self.server_count)
 
     def count_random_losses(self, holder_count: int, running_count: int) -> int:
         """Return how many of `holder_count` peers a random loss among `running_count` can take."""

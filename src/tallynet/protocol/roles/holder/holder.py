@@ -19,7 +19,7 @@ from tallynet.protocol.messages.cell_log import (
 )
 from tallynet.protocol.messages.dispersal import ReceiptRequest, StoreFragments
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.redundancy import compute_storage_requirement
+from tallynet.protocol.placement.redundancy import compute_storage_requirement, is_cell_too_small
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import (
     CellEntry,
@@ -115,6 +115,13 @@ class Holder:
             if self._store.has_fragment(voter, state.admissions[voter], index)
         )
         return not state.voters <= self._stored_voters
+
+    def has_small_cell_votes(self) -> bool:
+        """Return whether the log has a vote, and a random loss can take all of its holders."""
+        entries = self._acceptor.state.log.entries
+        if not entries or not is_cell_too_small(self._layout, len(self._cell.holders)):
+            return False
+        return bool(self._states.compute_state(entries).admissions)
 
     def is_admitted(self, voter: int) -> bool:
         """Return whether this holder's log, which may not be committed, has a vote of `voter`."""

@@ -125,6 +125,11 @@ class Repair:
         rounds += self.sum_checks.find_refoldable_rounds() & self._find_lost_sums()
         return min(filter(None, rounds), default=None)
 
+    def find_small_cell_round(self) -> int | None:
+        """Return the first round that awaits its ordinary fold, because a cell is too small."""
+        rounds = self._votes.list_small_cell_rounds() if self._has_share else []
+        return min(set(rounds).difference(self.lost_rounds[1]), default=None) if rounds else None
+
     def handle_decisions(self) -> None:
         previous, epoch = self._epoch, self._history.epoch
         self._epoch = epoch

@@ -11,6 +11,7 @@ import math
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.placement.redundancy import is_cell_too_small
 from tallynet.protocol.placement.vote_redundancy import HolderSets, VoteRedundancy
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.freshness import Freshness
@@ -25,10 +26,11 @@ class UnsummedVotes:
         self._freshness = freshness
         self._holders: dict[int, HolderSets] = {}  # by height, for all of its cells
         self._final_cells: dict[int, dict[int, PeerSet]] = {}  # by final round, then by height
-        self._examined_height = 0  # at which the next four fields are valid
+        self._examined_height = 0  # at which the next five fields are valid
         self._rounds: dict[int, dict[int, PeerSet]] = {}  # the same, with the open round
         self._redundancy: VoteRedundancy | None = None
         self._weak_heights: dict[int, bool] = {}  # whether the chain shows a lack of redundancy
+        self._small_cell_rounds: list[int] | None = None
         self._renewal_height = 0  # of the open round's last renewal
         self._wait = (0, math.inf)  # a height, and since when it has needed a renewal
 
@@ -59,6 +61,21 @@ class UnsummedVotes:
             if any(self._is_degraded(number, height) for height in heights)
         ]
         return rounds + [self._history.epoch.round_number] * self._is_current_height_degraded()
+
+    def list_small_cell_rounds(self) -> list[int]:
+        """Return the rounds with a listed vote of which a random loss can take all holders."""
+        layout, rounds = self._history.epoch.layout, self._get_rounds()
+        if self._small_cell_rounds is None:
+            self._small_cell_rounds = [
+                number
+                for number, heights in rounds.items()
+                if any(
+                    is_cell_too_small(layout, len(holders))
+                    for height in heights
+                    for holders in self._get_listed_holders(number, height).cells.values()
+                )
+            ]
+        return self._small_cell_rounds
 
     def list_rounds_before(self, stop_height: int) -> list[int]:
         """Return the rounds that have unsummed votes of a height below `stop_height`."""
@@ -136,6 +153,7 @@ class UnsummedVotes:
             return self._rounds
         self._holders.pop(self._examined_height, None)  # it is decided now
         self._examined_height, self._redundancy, self._weak_heights = epoch.height, None, {}
+        self._small_cell_rounds = None
         self._final_cells = {
             number: self._final_cells.get(number) or self._list_batch_cells(number)
             for number in history.list_unstored_rounds()
