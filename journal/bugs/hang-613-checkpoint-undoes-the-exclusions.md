@@ -32,3 +32,14 @@
   Seed 9003081 of this round, with 265 servers, missed the limit of 600 s in this way, after 12 aborts.
   The test's second case lowers the limit, and is expected to fail. A renewal can still list a partly linked server again.
   A survey among the servers alone would help only fleets with few servers, and would still need a rule for the voters that it leaves out. It was not built.
+- **Open at cluster version 7:** Seed 12 has 10 aborts and checkpoints in 606 s, since a new message type shifted its faults. Five of 14 servers are partly linked, and the survey needs version 8.
+  That seed and the test's case of version 7 are expected to fail. The seed's mark must go when its faults shift again.
+- **Tried:** The survey at version 7 too. Its two fields are already sent there, empty, and 0.3.0 decoded 25 requests and replies with values in them. It was not kept, since a new form may be sent only from version 8.
+
+  | with the survey at version 7 (simulated) | before | after |
+  | --- | ---: | ---: |
+  | aborts and checkpoints of seed 12, with the same run up to that phase | 10 | 1 |
+  | aborts in the directed test | 3 | 3 |
+  | aborts in 40 directed runs of 14 servers | 10 | 11 |
+
+  In the directed test, the first abort came 1 s after the survey had begun, which takes 4 s. An abort does not wait for the survey at version 8 either.

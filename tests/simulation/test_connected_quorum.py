@@ -142,16 +142,28 @@ def test_starting_phone_asks_no_backup_of_a_leader_that_is_only_slow():
 
 
 GUESSED_LAYOUTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hang-613: a large fleet surveys no links"
+    strict=True,
+    raises=AssertionError,
+    reason="hang-613: a large fleet, or one of version 7, surveys no links",
 )
 
 
-@pytest.mark.parametrize("is_large_fleet", [False, pytest.param(True, marks=GUESSED_LAYOUTS)])
-def test_layout_excludes_the_partly_linked_servers_within_two_aborts(is_large_fleet, monkeypatch):
+@pytest.mark.parametrize(
+    ("is_large_fleet", "version"),
+    [
+        (False, 8),
+        pytest.param(True, 8, marks=GUESSED_LAYOUTS),
+        pytest.param(False, 7, marks=GUESSED_LAYOUTS),
+    ],
+)
+def test_layout_excludes_the_partly_linked_servers_within_two_aborts(
+    is_large_fleet, version, monkeypatch
+):
     """Four servers each reach only the other half. The other six are a connected quorum."""
     if is_large_fleet:
         monkeypatch.setattr(blocked_leaders, "MAX_DIALLING_PEER_COUNT", 9)
-    simulation, absent = start_network(10, FIXED_RATES, holders_per_cell=4), [8, 2, 9]
+    simulation = start_network(10, FIXED_RATES, holders_per_cell=4, cluster_version=version)
+    absent = [8, 2, 9]
     simulation.stop_peers(absent)
     run_round(simulation, [peer for peer in range(10) if peer not in absent])
     start_peers(simulation, absent)

@@ -51,9 +51,18 @@ def test_seed_meets_the_round_timeouts_if_no_peer_sleeps(seed):
     assert failure is None, failure.detail
 
 
+GUESSED_LAYOUTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hang-613: cluster version 7 surveys no links"
+)
+
+
 @pytest.mark.parametrize(
     "seed",
-    [seed for seed in range(100) if (item := generate_scenario(seed)) != set_oldest_version(item)],
+    [
+        pytest.param(seed, marks=GUESSED_LAYOUTS if seed == 12 else ())
+        for seed in range(100)
+        if (item := generate_scenario(seed)) != set_oldest_version(item)
+    ],
 )
 def test_seed_violates_nothing_at_the_oldest_cluster_version(seed):
     """A network keeps that version until its operator orders the upgrade."""
