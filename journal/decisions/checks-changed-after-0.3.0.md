@@ -166,3 +166,10 @@ These asserted the null status that [keepers-1](../bugs/keepers-1-absent-servers
 Since the fix of [known-5](../bugs/known-5-small-cell-has-a-null-status.md), cells of 3 to 6 holders report every unsummed vote. That would block the set-up of some tests, and satisfy others for the wrong reason.
 The fixture `unreported_small_cells` disables only this report, so their steps and assertions are unchanged. It applies to `test_silent_servers.py`, two tests each of `test_votes_from_voters.py` and `test_tolerated_loss.py`,
 and `test_fast_rounds_leave_no_round_missing`, whose case with cells of 4 no longer holds for the product. The test of known-5 waited for a null status with a vote in an idle round; it now requires a missing round, no checkpoint, and a null status once the sum is stored.
+
+## Aborts
+
+| check | change |
+| --- | --- |
+| `test_seed_violates_nothing_at_the_oldest_cluster_version` | Seed 12 is a strict expected failure ([hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md)). Its limit is the same. |
+| `test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it` | Its reports are marked as corrupt ([vote-19](../bugs/vote-19-absent-vote-given-up-as-corrupt.md)). The cases and results are the same, and a new test has the absent votes. |

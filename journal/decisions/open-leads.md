@@ -32,7 +32,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
 | Two soaks of 30 peers during the speed work | In one, three removals took minutes, and failed `membership_change_missing`. In the other, rounds with wrong rates took 60 to 74 s. Neither was compared with 0.3.0. |
 | Simulator seed 7300092 | It exceeded its budget of aborts under partial links on a developer's tree, and passed before and after. |
-| Simulator seed 12 at cluster version 7 | It missed the limit of the phase with partial links on `a103d76e`, and passes on `c0a90feb`, perhaps only by timing. The tunnel needs version 8. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
 | `Repair._find_undecodable_rounds` includes the first round of a new task. | That round needs no earlier labels. |
