@@ -284,6 +284,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [core-22: one unreadable blob file made a tally unreadable on every peer](bugs/core-22-unreadable-blob-blocks-reads.md)
 - [core-23: a cancellation was called final, and the removal then applied](bugs/core-23-cancellation-after-a-restart.md)
 - [core-24: a power loss emptied a copied directory, with a final round](bugs/core-24-copied-directory-is-not-synced.md)
+- [core-25: after a kill, a blob counted as stored before its name was fsynced](bugs/core-25-blob-name-is-not-synced-after-a-kill.md)
 - [crash-905: a count that finishes after its job ends the peer](bugs/crash-905-count-finishes-after-its-job.md)
 - [design-5: an exception in a phone's read or job ended the gateway](bugs/design-5-read-of-a-phone-ends-its-gateway.md)
 - [design-6: each inquiry reloaded every unsummed height on every server](bugs/design-6-inquiry-reloads-every-height.md)

@@ -1,6 +1,7 @@
 """Blobs are files beside the database: a start reads none, and damage costs only that one."""
 
 import errno
+import os
 from pathlib import Path
 
 import pytest
@@ -148,3 +149,15 @@ async def test_damaged_blob_is_deleted_by_the_next_commit(tmp_path):
         await write_batch(storage, WriteBatch({VOTE: b"another fragment"}, {}))
 
     assert list_files(tmp_path) == ["1/62", "2/61"]
+
+
+@run_async
+async def test_start_syncs_the_directories_of_the_blobs_that_it_lists(tmp_path, monkeypatch):
+    """core-25: the previous process may have been killed between a rename and its fsync."""
+    await store_rows(tmp_path)
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.add(os.fstat(file).st_ino))
+    root = tmp_path / BLOB_DIRECTORY_NAME
+    with open_database(tmp_path):
+        directories = (tmp_path, root, root / "1", root / "2")
+        assert synced_inodes >= {path.stat().st_ino for path in directories}

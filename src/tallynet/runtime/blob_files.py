@@ -48,6 +48,16 @@ class BlobFiles:
             for name in self.list_files(round_number, _MARKER_SUFFIX):
                 self.read_row(Key(Table.BLOB, round_number, name))
 
+    def sync_recovered_names(self) -> None:
+        """A killed process can leave a file or a directory whose name was never fsynced."""
+        if self._path.is_dir():
+            for path in (
+                self._path.parent,
+                self._path,
+                *(self._path / str(n) for n in self._names),
+            ):
+                sync_directory(path)
+
     def list_names(self, round_number: int) -> list[bytes]:
         return list(self._names.get(round_number, ()))
 

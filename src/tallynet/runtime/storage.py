@@ -108,6 +108,7 @@ class Storage:
             # Nor has any file of the database.
             self.erased_height = 0 if self._checkpointer.is_due else self._deleted_height
             self._blobs = BlobFiles(path.parent)
+            self._blobs.sync_recovered_names()
             record = CommitRecord(self.commit_count, self._decided_height)
             self._counter.write_record(record, self._blobs.count_names())
             self._file_states = {str(file): file.stat() for file in list_database_files(path)}
