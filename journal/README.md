@@ -630,6 +630,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [operator-26: a network without phones could not lower two settings after replacing its servers](bugs/operator-26-replaced-servers-block-orders.md)
 - [operator-27: `--not-voted` listed a voter that had gone offline](bugs/operator-27-offline-voter-listed-as-not-voted.md)
 - [operator-28: a refused removal blocked the phone's ticket and every import with its key](bugs/operator-28-refused-removal-revokes-the-key.md)
+- [ops4-1 and ops4-2: a server list below the task's minimum stopped the keyboards for good](bugs/ops4-1-list-below-the-task-minimum.md)
+- [ops4-3: an order applied after "the order is refused, and nothing changes"](bugs/ops4-3-refused-retry-applies.md)
 - [ops4-4: after a recovery, `learn visit` blamed the network's task](bugs/ops4-4-visit-blames-the-task-after-a-recovery.md)
 - [ops-1: revoking a duplicate removed the registered device](bugs/ops-1-revoking-duplicate-removes-other.md)
 - [ops-2: `keys rotate` replaced a link to the operator key](bugs/ops-2-rotation-replaces-link.md)

@@ -19,10 +19,9 @@ from tallynet.cli.signing import (
 )
 from tallynet.client import ApiError, Client
 from tallynet.cluster import key_orders
-from tallynet.cluster.key_orders import format_key_id
+from tallynet.cluster.key_orders import WITHDRAWAL_KEY, format_key_id
 from tallynet.cluster.ledger import LEDGER_NAME, read_ledger
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME
-from tallynet.cluster.recovery import WITHDRAWAL_KEY
 from tallynet.cluster.settings_orders import format_changes
 from tallynet.cluster.signer import open_signer
 from tallynet.errors import OperatorError
@@ -174,5 +173,5 @@ def _describe_order(order: KeyOrder) -> str:
         "configure": f"settings {format_changes(decode_changes(order))}",
     }
     if order.public_key == WITHDRAWAL_KEY:
-        return f"order {order.sequence}: withdrawal of settings orders by a recovery"
+        return f"order {order.sequence}: withdrawal of settings orders"
     return f"order {order.sequence}: {descriptions[order.action]}"

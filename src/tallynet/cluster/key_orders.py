@@ -21,6 +21,7 @@ from tallynet.runtime.directory import GENESIS_NAME
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file, stage_directory, write_new_file
 from tallynet.runtime.keys import generate_operator_key
 
+WITHDRAWAL_KEY = bytes(32)  # no key has it, so its revocation only consumes a sequence
 _POLL_SECONDS = 0.1
 
 

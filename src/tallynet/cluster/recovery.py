@@ -8,6 +8,7 @@ from pathlib import Path
 from tallynet.client import ApiError, Client
 from tallynet.cluster.decisions import RemovalReader, iterate_decisions
 from tallynet.cluster.key_orders import (
+    WITHDRAWAL_KEY,
     revoke_enrollment_key,
     select_next_orders,
     submit_orders,
@@ -28,7 +29,6 @@ from tallynet.runtime.api.bodies import PeerStatus, RecoveryRequest
 from tallynet.runtime.directory import read_genesis
 from tallynet.runtime.files import lock_directory
 
-WITHDRAWAL_KEY = bytes(32)  # no key has it, so its revocation only consumes a sequence
 _TASK_FILE_TIMEOUT_SECONDS = 2.0
 
 

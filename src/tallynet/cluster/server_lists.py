@@ -97,6 +97,12 @@ def sign_server_list(
         unrecorded = [order for order in signer.keyring.orders if order.sequence > network.sequence]
         planned = network.settings.iterate_planned_settings(unrecorded)
         settings = [*planned, *filter(None, [next_settings])]
+        # Under a list below the open task's minimum, no keyboard votes. Such an order is refused.
+        task_minimum = network.settings.get_task_minimum(settings[0])
+        minimum = max(
+            min(item.minimum_label_votes for item in settings),
+            min(task_minimum, settings[0].minimum_label_votes),
+        )
         first_round = min(filter(None, rounds), default=0)
         orders = (*signer.keyring.orders, *ledger.pending_orders)
         last_time = max((item.issue_time for item in iterate_lists(orders)), default=0)
@@ -110,7 +116,7 @@ def sign_server_list(
                 count_decision_quorum(len(servers), min(item.quorum_percent for item in settings)),
                 servers,
                 tls_root,
-                min(item.minimum_label_votes for item in settings),
+                minimum,
                 build_lineage([item.content for item in lists], issue_time, first_round),
             )
         except FormatError as error:
@@ -135,11 +141,17 @@ def submit_server_list(
 def save_server_list(directory: Path, client: Client, order: KeyOrder) -> PublishedList:
     """A decision has recorded `order`."""
     with lock_directory(directory):  # a concurrent command may have a later list
-        lists = read_network_keyring(read_genesis(directory), client).server_lists
+        lists = (keyring := read_network_keyring(read_genesis(directory), client)).server_lists
         published = next((i for i in lists if i.signed.encode_record() == order.server_list), None)
         if published is None:
             message = "an order of another ledger has overtaken the list; publish it again"
             raise OperatorError(message)
+        minimum = keyring.settings.newest_settings.minimum_label_votes
+        if lists[-1].content.minimum_label_votes > minimum:
+            raise OperatorError(
+                f"minimum_label_votes has fallen to {minimum} meanwhile, and the list promises "
+                "more; run `tallynet gateway publish` again"
+            )
         newest_list = lists[-1].signed.encode_record()
         replace_file(directory / SERVER_LIST_NAME, newest_list, PUBLIC_FILE_MODE)
     return published

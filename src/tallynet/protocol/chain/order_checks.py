@@ -37,9 +37,9 @@ def check_submitted_orders(history: History, orders: Iterable[KeyOrder]) -> None
     settings, changes = planned[-1], decode_changes(order)
     if changes.get(ALLOWS_UNREACHABLE_OPTION):  # it overtakes an upgrade that waits for a peer
         settings = replace(settings, cluster_version=planned[0].cluster_version)
-    changed = _apply_to_phones(settings, changes, keyring)
     # Phones obey a lower minimum once their list has it, and so before any pending task applies.
-    _check_task_minimum(keyring, settings, changed, planned)
+    _check_task_minimum(keyring, settings, apply_changes(settings, changes), planned)
+    changed = _apply_to_phones(settings, changes, keyring)
     if changed.cluster_version > NEWEST_VERSION:
         raise OrderRefusedError(
             f"cluster_version is {changed.cluster_version}; the release of this peer supports up "
