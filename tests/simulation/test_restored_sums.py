@@ -408,3 +408,31 @@ def test_tally_survives_the_loss_of_every_server_that_was_reachable():
 
     tally, is_lost = poll_tally(simulation, absent[0], 60)
     assert tally is not None and not is_lost
+
+
+@pytest.mark.parametrize("absence_seconds", [0, 660])
+@pytest.mark.parametrize(
+    ("server_count", "outbound_count", "absent_count"), [(8, 14, 3), (3, 9, 1)]
+)
+def test_voters_restore_the_tallies_of_an_outage_if_no_lost_server_has_voted(
+    server_count, outbound_count, absent_count, absence_seconds
+):
+    """keepers-3. The loss is a tolerated one, and takes every server that was reachable."""
+    simulation, servers, peers = start_servers(server_count, outbound_count)
+    simulation.stop_peers(servers[-absent_count:])
+    for _ in range(3):
+        run_round(simulation, peers[server_count:])
+        simulation.scheduler.advance_time(absence_seconds)
+    simulation.wait_until(
+        lambda: simulation.chain.get_ledger(3).sum, TIMEOUT_SECONDS, "the last sum"
+    )
+    for server in servers[:-absent_count]:
+        simulation.wipe_peer(server)
+
+    simulation.start_peers(servers)
+    simulation.scheduler.advance_time(2 * TIMEOUT_SECONDS)
+
+    check_tally_is_stored(simulation, servers)
+    simulation.stop_peers(peers[-2:])
+    for round_number in (1, 2, 3):
+        read_tally(simulation, servers[0], round_number)

@@ -163,6 +163,7 @@ class Repair:
         for share in self._shares.values():
             share.check_timeouts()
         self._unrecorded_sums.check_timeouts()
+        self.sum_checks.check_lost_sums(self._sum_repair.list_lost_rounds())
         self.silent_servers.check_timeouts(is_voting)
 
     def _find_lost_tallies(self) -> set[int]:

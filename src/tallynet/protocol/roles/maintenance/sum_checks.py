@@ -77,6 +77,7 @@ class SumChecks:
         self._has_share = has_share
         self._checks: dict[int, tuple[Sum, _Check]] = {}  # by round
         self._request_times: dict[int, float] = {}  # by round of which some server keeps votes
+        self._restorable_sums: dict[int, Sum | None] = {}  # by lost round, at this height
 
     def may_erase_inputs(self, round_number: int) -> bool:
         """Return whether the round's recorded sum may replace its votes and its earlier sums.
@@ -97,6 +98,14 @@ class SumChecks:
             return self._has_share(round_number)
         return self._check_sum(stored)
 
+    def check_lost_sums(self, round_numbers: list[int]) -> None:
+        """Have those sums voided that this server has missed, and that voters can still restore."""
+        for number in round_numbers:
+            if number not in self._restorable_sums:
+                self._restorable_sums[number] = self._find_restorable_sum(number)
+            if (stored := self._restorable_sums[number]) is not None:
+                self._check_sum(stored)
+
     def find_refoldable_rounds(self) -> set[int]:
         """Return the rounds whose sum some server will have voided if it is lost."""
         start_time = self._clock.now - self._timing.job_timeout_seconds
@@ -104,7 +113,7 @@ class SumChecks:
         return {n for n, time in times if time > start_time and self._history.can_void_sum(n)}
 
     def handle_decisions(self) -> None:
-        sums = self._history.recorded_sums
+        sums, self._restorable_sums = self._history.recorded_sums, {}
         self._checks = {n: item for n, item in self._checks.items() if item[0] == sums.get(n)}
         self._request_times = {n: time for n, time in self._request_times.items() if n in sums}
 
@@ -121,6 +130,21 @@ class SumChecks:
             check.add_inventory(reply.indices)
             check.fetch.handle_denial(sender)
             self._clock.schedule_check(self._clock.now)
+
+    def _find_restorable_sum(self, round_number: int) -> Sum | None:
+        """A keeper that has voted has lost the last copy of its own vote with its share."""
+        history, stored = self._history, self._history.find_final_sum(round_number)
+        if stored is None or history.epoch.settings.cluster_version < VERSION_8:
+            return None
+        height = history.get_sum_height(round_number)
+        keepers = history.epoch.registry.servers & history.get_decision(height).reachable
+        is_restorable = (
+            self._index not in keepers
+            and history.can_void_sum(round_number)
+            and not keepers & history.get_final(round_number)[1].participants
+            and self._has_missed_weak_sum(stored, height)
+        )
+        return stored if is_restorable else None
 
     def _has_missed_weak_sum(self, stored: Sum, height: int) -> bool:
         """Return whether a tolerated loss since `height` can have taken a sum that it lacks."""
