@@ -12,6 +12,7 @@ so that three servers with one stopped would not report a missing round. But the
 | The status counts all registered servers | Chosen. |
 | Larger shares while servers are absent | Chosen for up to 32 servers, while more are reachable than the loss takes. |
 | Record no sum, and so erase no vote, while the keepers are too few | Simulated by disabling the folds, with 3 of 8 servers absent and the other five wiped. If those five had voted, the tally was lost all the same, since they had the only copies of their own votes. It survived only if no lost server had voted. The price is up to 100 rounds of individual votes on the disks, and removals that wait for a stored sum. |
+| A returning server has the lost sum voided | Chosen. In the same runs it saved exactly the tallies that keeping the votes saved, since each voter keeps its own vote, and it delays no erasure. It applies only if no server that stored the sum has voted; otherwise the voters would send their votes again in vain. |
 | Outbound-only peers keep a copy | The only complete remedy. It needs a new role, transfers over connections that servers cannot open, and tallies on peers that may not read them. |
 | Admit no vote while the servers are too few | Three servers among 12 peers would stop with one down, against the conditions for progress. |
 | Report only the rounds that were stored during the absence | The disk of a stopped server may have been replaced, so older rounds cannot rely on it either. |

@@ -30,3 +30,7 @@ Ten of the [open leads](open-leads.md) on losses and wrong answers of servers we
 | --- | --- |
 | A gateway is paused behind a balancer without health checks. | On real processes: seven gateways behind one TCP proxy, and two running phones that were connected to the paused one. They voted 25 to 50 s after the pause, and all 12 votes of six rounds counted, also with every second connection going to the paused gateway. |
 | A vote whose upload has begun keeps its report of readiness, even if it is then refused. | By reading: the phone has signed that it can vote on the announced task, which does not depend on that vote. A confirmation carries the same report without any vote. |
+
+## The first round of a task
+
+`Repair._find_undecodable_rounds` did include the first round of a new task, until `f14d58f6` replaced it. Its successor, `LabelRepair._needs_previous_labels`, requires a reference round, which `History.get_reference_round` gives as 0 for such a round (by reading).

@@ -34,7 +34,6 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Simulator seed 7300092 | It exceeded its budget of aborts under partial links on a developer's tree, and passed before and after. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
-| `Repair._find_undecodable_rounds` includes the first round of a new task. | That round needs no earlier labels. |
 | `audit` and `gateway publish` of 0.3.0 meet a chain of version 8. | In one run, they gave no wrong answer, but ended in a traceback after `--signed-reads`. |
 | The fastest servers drop out, and two of the other six have 384 kbit/s. | Once, a `Final` waited 107 s for the sum of 16 recovered votes of the full size. |
 | Of eight servers of 256 to 2,000 kbit/s, four are partly linked. | One round with votes of the full size took 443 s and 10 decisions, with alternating proposers; on `9959936f`, 334 s and 5. |

@@ -436,3 +436,20 @@ def test_voters_restore_the_tallies_of_an_outage_if_no_lost_server_has_voted(
     simulation.stop_peers(peers[-2:])
     for round_number in (1, 2, 3):
         read_tally(simulation, servers[0], round_number)
+
+
+def test_restored_server_of_a_large_fleet_erases_at_cluster_version_7_without_a_share():
+    """retest6-1."""
+    simulation, servers, _ = start_servers(34, cluster_version=7)
+    admit_votes(simulation, servers[1:])
+    simulation.scheduler.advance_time(3)
+    backups = back_up_servers(simulation, servers)
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    wait_for_sum(simulation)
+    server = min(set(servers) - simulation.chain.get_keeper_shares().keys())
+    assert backups[server].read_rows(Table.FRAGMENT, simulation.chain.finals[1].height)
+
+    simulation.nodes[server].replace_storage(backups[server])
+    start_peers(simulation, [server])
+
+    simulation.wait_until(lambda: not has_votes(simulation, server), TIMEOUT_SECONDS, "erasure")

@@ -94,9 +94,13 @@ class SumChecks:
         is_recovered = height < history.recovery_height
         if not (is_restored or is_recovered or self._has_missed_weak_sum(stored, height)):
             return True
-        if history.epoch.settings.cluster_version < VERSION_8:  # it has no inventories
-            return self._has_share(round_number)
-        return self._check_sum(stored)
+        if history.epoch.settings.cluster_version >= VERSION_8:
+            return self._check_sum(stored)
+        # Version 7 has no inventories, and most servers of a large fleet never get a share.
+        is_large = len(history.epoch.registry.servers) > MAX_SMALL_GROUP_SIZE
+        if is_large and self._index not in get_current_keepers(history).shares:
+            return not is_recovered
+        return self._has_share(round_number)
 
     def check_lost_sums(self, round_numbers: list[int]) -> None:
         """Have those sums voided that this server has missed, and that voters can still restore."""
