@@ -3,6 +3,7 @@
 import contextlib
 import time
 from functools import partial
+from pathlib import Path
 
 import msgspec
 
@@ -28,7 +29,10 @@ class RecoveryRoute:
         self._driver = driver
         self._peer = driver.peer
         self._ballot_heights: set[int] = set()  # an adopted decision does not show the recovery
-        self._heights_path = driver.directory.state_path / _BALLOT_HEIGHTS_NAME
+
+    @property
+    def _heights_path(self) -> Path:
+        return self._driver.directory.state_path / _BALLOT_HEIGHTS_NAME
 
     def list_routes(self) -> list[Route]:
         return [
