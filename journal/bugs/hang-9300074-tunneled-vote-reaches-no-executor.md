@@ -10,3 +10,4 @@
 - **Cost:** An executor can get one fragment from several rebuilders.
 - **Limit:** The rebuild still expires 20 s after its last request, so a slower transfer needs the executor's next pass.
 - **Tests:** `test_vote_from_the_tunnel_reaches_an_executor_that_was_refused_before` in `tests/simulation/test_holder_tunnel.py`; `regressions/seed_9300074.json`.
+- **Seen again:** Seed 10100771 on `e96bf8c4`, before the fix, had five aborts in one round, which was final after 675 s. With the fix switched on from its second abort, the same run had no further abort, and the round was final after 332 s.

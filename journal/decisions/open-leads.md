@@ -27,7 +27,7 @@ Each comes from reading the code unless it says otherwise, and some were read be
 
 | lead | what is known |
 | --- | --- |
-| A voter with a downlink of 48 kbit/s is not ready for 150 s under faults. | Seen once on real processes. In 26 simulated runs with labels of 16 s, it was behind for at most 59 s: a restart costs two downloads, and the rounds that end meanwhile. The simulated downlink is one queue, unlike competing connections. |
+| A voter with a downlink of 48 kbit/s is not ready for 150 s under faults. | Seen once on real processes. In 22 simulated runs with labels of 16 s, it caught up after at most 59 s; four more ended before it had. A restart costs two downloads, and the rounds that end meanwhile. The simulated downlink is one queue, unlike competing connections. |
 | `last_erased_round` does not rise on every peer for 180 s, on a loaded machine. | Seen twice, without logs. [The search](erasure-stall.md) found two possible causes, and one is fixed. |
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
 | Two soaks of 30 peers during the speed work | In one, three removals took minutes, and failed `membership_change_missing`. In the other, rounds with wrong rates took 60 to 74 s. Neither was compared with 0.3.0. |
