@@ -194,3 +194,25 @@ def test_refused_vector_stays_refused_until_the_participation_arrives(
     for vector in [0 * VOTE] if is_aborted else [0 * VOTE, -VOTE]:
         with pytest.raises(AlreadyVotedError):
             client.submit_vote(2, vector, timeout=0)
+
+
+@pytest.mark.parametrize("is_backing_off", [False, True])
+def test_first_ready_status_is_that_of_a_gateway(servers, monkeypatch, is_backing_off):
+    """phones-10. A read from before the phone's registration has failed, and backs off."""
+    read_target, has_read = api.read_target, threading.Event()
+    is_ready = running_phone.RunningPhone.is_ready.fget
+
+    async def read_late(target, session, *arguments):
+        is_first = not has_read.is_set()
+        has_read.set()
+        await session.platform.sleep(HANG_TIMEOUT_SECONDS if is_first and is_backing_off else 0.5)
+        return await read_target(target, session, *arguments[:1])
+
+    monkeypatch.setattr(api, "STATUS_TIMEOUT_SECONDS", 2 if is_backing_off else 0.1)
+    monkeypatch.setattr(api, "read_target", read_late)
+    if is_backing_off:
+        is_ready_later = property(lambda phone: has_read.is_set() and is_ready(phone))
+        monkeypatch.setattr(running_phone.RunningPhone, "is_ready", is_ready_later)
+
+    with EmbeddedPeer(servers.get_path(1)) as phone:
+        assert phone.wait_until_ready(HANG_TIMEOUT_SECONDS).proposer == 0

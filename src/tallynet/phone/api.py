@@ -89,6 +89,8 @@ class PhoneRoutes:
         self._stored_round = (0, self._settings)  # the last final one, and the next one's settings
         self._is_connected = True
         self._refresh: asyncio.Event | None = None  # set when the request for the status has ended
+        self._was_ready_at_refresh = False  # when the last such request began
+        self._is_first_status_due = True  # `_status` has the counts of the genesis
         self._phone: RunningPhone | None = None
         self._host: EventLoopHost | None = None
         # It was ready until a write failed. It serves its stored rounds until another one is ready.
@@ -231,9 +233,10 @@ class PhoneRoutes:
         return attach_diagnosis(status, time.time())
 
     async def _fetch_status(self) -> PeerStatus:
-        """A ready phone waits briefly for a status of its own round."""
+        """A ready phone waits briefly for a status of its own round, and longer for its first."""
+        seconds = MINIMUM_FETCH_SECONDS if self._is_first_status_due else STATUS_TIMEOUT_SECONDS
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+            async with asyncio.timeout(seconds):
                 await self._request_status()
                 while (phone := self._ready_phone) and not self._is_status_current(phone):
                     if not self._is_connected:
@@ -248,8 +251,10 @@ class PhoneRoutes:
     async def _request_status(self) -> None:
         phone, host, is_ready = self._phone, self._host, self._ready_phone is not None
         interval = STATUS_INTERVAL_SECONDS * (1 if is_ready else 10)
-        if phone and host and not self._refresh and time.monotonic() > self._status_time + interval:
-            self._refresh = asyncio.Event()
+        is_due = not self._refresh and time.monotonic() > self._status_time + interval
+        # An earlier request may be backing off, since gateways refuse an unregistered phone.
+        if phone and host and (is_due or (is_ready and not self._was_ready_at_refresh)):
+            self._refresh, self._was_ready_at_refresh = asyncio.Event(), is_ready
             host.start_task(self._refresh_status(phone, self._refresh))
         if is_ready and self._refresh is not None:
             await self._refresh.wait()
@@ -271,8 +276,10 @@ class PhoneRoutes:
 
         with contextlib.suppress(RefusedError):
             await phone.try_servers(read_status, MINIMUM_FETCH_SECONDS)
-        self._is_connected = status is not None
-        self._status_time, self._refresh = time.monotonic(), None
+        if self._refresh is done:  # otherwise a later request has replaced this one
+            self._is_connected = status is not None
+            self._is_first_status_due &= not (self._is_connected or self._was_ready_at_refresh)
+            self._status_time, self._refresh = time.monotonic(), None
         done.set()
 
     async def _get_status(self, _: Request) -> Response:
