@@ -9,6 +9,7 @@ Two scripts on loaded machines waited 180 s in vain for `last_erased_round` to r
 | 60 new networks of 4 real servers, with late starts or pauses of 0.25 s | erased after 34 to 38 s |
 | 87 more, with pauses of up to 11 s that went on into the fold | no stall |
 | 53 more of six rounds each, with slow commits and shorter checkpoint delays | no stall |
+| 36 more, at a load of about one process for each core, some of them with a pause of 5 to 25 s of three or all servers | erased within 39 s of the round or the pause |
 | about 1,600 simulated networks of 3 to 7 servers, with late starts, pauses, slow disks and slow processors | all erased; the slowest after 198 s |
 | the simulator's scenarios of up to 8 peers among about 1,500 seeds, with a check of every disk after the faults | all erased |
 
