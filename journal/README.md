@@ -709,6 +709,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [phones-5 and phones-6: what a state of 0.3.0 does not record](bugs/phones-5-old-state-keeps-rounds-of-a-lost-list.md)
 - [phones-9: `learn visit` fetched old rounds before it confirmed](bugs/phones-9-old-rounds-delay-a-confirmation.md)
 - [phones-10: a new running phone was ready with the counts of the genesis](bugs/phones-10-ready-status-with-the-counts-of-the-genesis.md)
+- [phones-11: three leads of the last tester of the clients](bugs/phones-11-three-leads-of-the-last-tester.md)
 - [phonetest-1: phones stayed with one gateway of a shared name](bugs/phonetest-1-shared-name-pins-one-gateway.md)
 - [phonetest-2 to 4: further server lists that strand a phone](bugs/phonetest-2-lists-that-strand-a-phone.md)
 - [pilot-1: new phones that ship the announced task stop the rounds](bugs/pilot-1-new-phones-with-the-announced-task.md)

@@ -29,6 +29,18 @@ def test_each_receipt_is_checked_after_failed_checks(network, phone):
     assert phone.run_visit() == ["NOT_VOTED"]
 
 
+def test_failed_check_of_a_receipt_does_not_keep_the_phone_from_voting(network, phone):
+    """phones-11. `Retry-After` also forbids the vote at that server."""
+    phone.set_vote(1, generate_vector(50))
+    phone.run_visit()
+    network.decide_round(1, is_final=True)
+    phone.set_vote(2, generate_vector(51))
+    refusal = build_error(503, "unavailable", ("Retry-After", 3_000))
+    network.intercept_answers("confirmation", lambda *_: refusal, count=4)
+
+    assert phone.run_visit() == ["labels 1 7", "VOTED"]
+
+
 def test_io_error_does_not_reset_the_state(network, tmp_path, monkeypatch):
     """outside-13."""
     network.enroll_phone(phone := PythonPhone(tmp_path / "phone", TASK))

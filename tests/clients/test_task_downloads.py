@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.phone import Application, Outcome, Phone
+from tallynet.phone.label_archive import LabelArchive
 from tallynet.voter_protocol.bodies import Body, Transfer, encode_body
 from tallynet.voter_protocol.statements import Task, TaskFile
 from tests.clients import mock_network
@@ -147,3 +148,31 @@ def test_java_phone_requests_no_file_that_exceeds_its_heap(run_keyboard_visit, n
     assert "VOTED" in run_keyboard_visit("-Xmx64m")
 
     assert not network.list_requests("task")
+
+
+def test_visit_of_a_learner_does_not_repeat_the_lookups_of_tasks_after_a_failure(
+    network, python_phone
+):
+    """phones-11. The gateways' limit on reads of old rounds would fail each repetition too."""
+
+    class LearnerArchive(LabelArchive):
+        accepts_task_files = True
+
+        def get_last_learned_round(self):
+            return 0
+
+        def read_labels(self, round_number):
+            return super().read_labels(round_number)._replace(task_digest=str(round_number))
+
+    for round_number in range(1, 7):
+        network.decide_round(round_number, is_final=True)
+    python_phone.run_visit(LabelArchive(python_phone.directory))
+    for _ in range(2):
+        network.intercept_answers("state", lambda _, build_answer: build_answer(), count=3)
+        network.intercept_answers("state", lambda *_: build_error(429, "rate_limited"))
+    network.requests.clear()
+
+    python_phone.run_visit(LearnerArchive(python_phone.directory))
+
+    lookups = [int(r.query["after"]) + 1 for r in network.requests if "decided" in r.query]
+    assert lookups == [1, 2, 3, 3, 4, 5, 5, 6]

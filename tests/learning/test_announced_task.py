@@ -11,8 +11,11 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet import client as api
-from tallynet.learning import Task, TrainingLoop, task_tracker, training_loop
+from tallynet.errors import OperatorError
+from tallynet.learning import Bridge, Task, TrainingLoop, task_tracker, training_loop
+from tallynet.learning.checkpoint import CheckpointHeader, save_checkpoint
 from tests.learning.in_memory_peer import TASK, InMemoryPeer, RecordingLearner
+from tests.learning.matrix_model import Matrix
 
 NEXT_TASK = Task(np.arange(30), class_count=20, probe_count=3)
 CONTENT = b"task"
@@ -135,3 +138,42 @@ def test_slow_download_does_not_delay_the_next_vote(tmp_path, monkeypatch):
 
     events = [event for event in peer.events if event != "labels"]
     assert events == ["vote", 0, 1, "vote", 2, 3, "ready vote"]
+
+
+def write_checkpoint_of_task(directory, task, learner):
+    """As another program leaves it after a switch."""
+    digest, path = task.compute_digest(), directory / "model.npz"
+    task_tracker.locate_task_file(path, digest).write_bytes(CONTENT)
+    save_checkpoint(path, learner, CheckpointHeader(type(learner).__name__, digest, "a", 1))
+
+
+def test_new_loop_names_a_checkpoint_whose_task_a_recovery_has_undone(tmp_path):
+    """ops4-4."""
+    write_checkpoint_of_task(tmp_path, NEXT_TASK, learner := FollowingLearner())
+
+    with pytest.raises(OperatorError, match="with a new checkpoint"):
+        TrainingLoop(learner, NEXT_TASK, InMemoryPeer(), tmp_path / "model.npz")
+
+
+def test_loop_joins_the_bridge_of_a_task_to_which_another_program_has_switched(tmp_path):
+    """phones-11."""
+
+    class MatrixLearner(Matrix, FollowingLearner):
+        distilled_rounds, vote = (), (0, 1)
+
+        def decode_task(self, content):
+            return task
+
+        def distill_labels(self, probes, labels):
+            pass
+
+    learner, peer = MatrixLearner([[1, -1]], changes=[1]), InMemoryPeer()
+    bridge = Bridge(learner.describe_architecture(), stripe_count=1, value_bits=4)
+    task = Task(np.arange(20), class_count=20, probe_count=2, bridge=bridge)
+    loop = TrainingLoop(learner, TASK, peer, tmp_path / "model.npz")
+    write_checkpoint_of_task(tmp_path, task, learner)
+    peer.status = InMemoryPeer(last_final_round=1, task=task).status
+
+    loop.run_round()
+
+    assert max(peer.last_vote[2:]) >= 0

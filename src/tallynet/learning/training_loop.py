@@ -115,7 +115,7 @@ class TrainingLoop:
     def run_until(self, last_round: int) -> None:
         if self.completed_round < last_round:
             with lock_checkpoint(self._checkpoint.path):
-                self._checkpoint.synchronize_learner()
+                self._synchronize_learner()
                 while self.completed_round < last_round:
                     self.run_round(last_round)
 
@@ -126,7 +126,7 @@ class TrainingLoop:
         all final rounds at once. Neither goes beyond `last_round`.
         """
         with lock_checkpoint(self._checkpoint.path):
-            self._checkpoint.synchronize_learner()
+            self._synchronize_learner()
             final_round = self._get_last_final_round()
             previous_round = self.completed_round
             self._follow_task()
@@ -137,6 +137,11 @@ class TrainingLoop:
             return self._complete_rounds(
                 first_round, max(first_round, last_round or 0), final_round
             )
+
+    def _synchronize_learner(self) -> None:
+        self._checkpoint.synchronize_learner()
+        if self.task is not self._mergeable_task:  # the checkpoint has had another task
+            self._select_mergeable()
 
     def _fetch_checkpoint_task(self, checkpoint_path: Path) -> None:
         if not (self._tasks.can_migrate and is_existing_path(checkpoint_path)):
@@ -151,12 +156,17 @@ class TrainingLoop:
         """The given task, or that of the checkpoint, must be one that the network has or had."""
         try:
             self._check_task()
-        except OperatorError:
+        except OperatorError as error:
             self._get_last_final_round()  # a peer that is catching up may lack orders
             digests = [period.task_digest for period in self._periods.periods]
             saved = read_task_digest(checkpoint_path) if is_existing_path(checkpoint_path) else None
             if saved in digests and self._tasks.has_task(saved) and not self.task.has_digest(saved):
                 return
+            if saved is not None and saved not in digests and self.task.has_digest(saved):
+                raise ChainMismatchError(
+                    f"{error}. The network has never had the task of checkpoint {checkpoint_path}; "
+                    "if it was recovered, train a new learner with a new checkpoint"
+                ) from error
             if not any(map(self.task.has_digest, digests[:-1])):
                 self._check_task()
 
@@ -230,6 +240,7 @@ class TrainingLoop:
     def _select_mergeable(self) -> None:
         with wrap_learner_errors(self._learner, "describe_architecture", self.completed_round):
             self._mergeable = _select_mergeable(self._learner, self.task)
+        self._mergeable_task = self.task
 
     def _complete_rounds(self, first_round: int, last_round: int, final_round: int) -> RoundOutcome:
         seconds_to_labels = None

@@ -33,7 +33,8 @@ async def backfill_rounds(
         if not store.has_learned_task():
             await downloads.fetch_next_task(session, url, result)
     # The labels have only the digest of their task, and its result has the rest.
-    held, task_digests = session.state.final_result, set()
+    held = session.state.final_result
+    task_digests = downloads.backfilled_digests if downloads else set()
     if downloads and held and learned < last_round:
         await downloads.fetch_round_task(session, url, held.statement)
         task_digests.add(held.statement.task.task_digest)

@@ -13,7 +13,7 @@ MAX_CHECK_COUNT = 4  # in one visit; the parts of a vote need most of the burst 
 class Confirmer:
     def __init__(self, session: Session) -> None:
         self._session = session
-        self._has_sent_evidence = False
+        self._has_sent_evidence = self._has_check_failed = False
 
     async def confirm_result(self, url: str, result_certificate: Signed) -> None:
         """`result_certificate` must be fsynced."""
@@ -49,10 +49,13 @@ class Confirmer:
 
     async def check_receipts(self, url: str) -> None:
         """A failure must not keep the phone from voting, so the next visit repeats the check."""
+        if self._has_check_failed:  # each `Retry-After` would also forbid the vote at that server
+            return
         try:
             for unchecked in self._session.state.unchecked_receipts[::-1][:MAX_CHECK_COUNT]:
                 await self.confirm_result(url, unchecked.result)
         except SERVER_ERRORS as error:
+            self._has_check_failed = True
             log_failure(url, error)
 
     async def send_evidence(self, result_certificate: Signed) -> None:

@@ -56,6 +56,7 @@ class TaskDownloads:
     def __init__(self, directory: Path, has_task: Callable[[Task], bool]) -> None:
         self._directory = directory
         self._has_task = has_task
+        self.backfilled_digests: set[str] = set()  # the visit's steps repeat after a failure
 
     async def fetch_round_task(self, session: Session, url: str, result: Result) -> None:
         """Fetch the task of the round of `result`."""

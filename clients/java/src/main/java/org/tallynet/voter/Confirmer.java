@@ -23,6 +23,7 @@ final class Confirmer {
     private final SigningKey key;
     private final int voter;
     private boolean hasSentEvidence;
+    private boolean hasCheckFailed;
 
     Confirmer(
             PhoneState state, Gateways gateways, TaskFiles tasks,
@@ -69,6 +70,7 @@ final class Confirmer {
 
     /** A failure must not keep the phone from voting, so it leaves the check to the next visit. */
     void checkReceipts(Server server) throws IOException, RoundsReplaced {
+        if (hasCheckFailed) return; // each Retry-After would also forbid the vote at that server
         List<UncheckedReceipt> receipts = new ArrayList<>(state.uncheckedReceipts);
         Collections.reverse(receipts);
         try {
@@ -76,6 +78,7 @@ final class Confirmer {
                 confirmResult(server, receipts.get(index).result);
             }
         } catch (ServerFailure | FormatException failure) {
+            hasCheckFailed = true;
             Visit.logFailure(server, failure);
         }
     }
