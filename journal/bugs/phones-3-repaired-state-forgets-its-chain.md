@@ -16,7 +16,7 @@ The application's labels outlive the state, but only the state knew which chain 
 
 ## Fix
 
-The phone writes a copy of its state whenever its list, its last final result or its contradiction changes. A damaged state is replaced by that copy, which is the case of an old disk. The phone still asks the servers before its next vector.
+The phone writes a copy of its state whenever its list, one of its results or its contradiction changes. A damaged state is replaced by that copy, which is the case of an old disk. The phone still asks the servers before its next vector.
 
 A state of 0.3.0 has no copy. If the shipped list then has no lineage and a sequence above 2, the phone begins with a substitute for list 1 and follows all later ones. That substitute has the shipped list's keys and servers, so it trusts nobody else.
 
@@ -32,7 +32,7 @@ Without a usable copy, a phone counts as one that has lost its disk: it cannot k
 
 ## Cost
 
-One more write of the state in each round, and its size once more on the disk. A visit reads the copy too. After a repair, the application gets the last round's labels again.
+Two more writes of the state in each round, and its size once more on the disk. A visit reads the copy too. After a repair, the application gets the last round's labels again.
 
 ## Tests
 

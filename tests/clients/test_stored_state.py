@@ -3,6 +3,7 @@
 import errno
 import os
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -203,6 +204,36 @@ def test_phone_with_a_damaged_state_reports_a_fork(network, phone, has_contradic
 
     network.issue_list(1_000, first_replaced_round=1)
     assert phone.run_visit() == ["discard 1", "labels 1 7", "NOT_VOTED"]
+
+
+@pytest.mark.parametrize("is_copy_behind", [False, True])
+def test_phone_with_a_damaged_state_confirms_no_second_result(network, phone, is_copy_behind):
+    """retest8-1. A kill between the two writes leaves the copy behind."""
+    phone.run_visit()
+    old_copy = phone.state_copy_path.read_bytes()
+    network.decide_round(1, is_final=False)
+    assert phone.run_visit()[-1] == "CONFIRMED"
+    if is_copy_behind:
+        phone.state_copy_path.write_bytes(old_copy)
+        phone.run_visit()
+    flip_bit(phone.state_path, 72)
+    network.decide_round(1, is_final=False, seed=20)
+
+    assert phone.run_visit() == ["violation 2", "FORKED"]
+
+
+def test_copy_of_the_state_is_deleted_from_a_nearly_full_disk(network, tmp_path, monkeypatch):
+    """retest8-2."""
+    network.enroll_phone(phone := PythonPhone(tmp_path / "phone", TASK))
+    phone.run_visit()
+    usage = shutil.disk_usage("/")._replace(free=100_000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+
+    phone.run_visit()
+    assert not phone.state_copy_path.exists()
+    network.decide_round(1, is_final=True)
+    assert phone.run_visit() == ["labels 1 7", "NOT_VOTED"]
+    assert not phone.state_copy_path.exists()
 
 
 def test_label_archive_keeps_every_round_if_its_configuration_is_damaged(tmp_path):

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import math
 import operator
+import shutil
 import time
 from pathlib import Path
 from typing import NamedTuple
@@ -48,6 +49,7 @@ from tallynet.voter_protocol.statements import ServerList, Task, Ticket
 
 # The newest `ServerList`. It supplies fallback addresses to a phone that has lost `state/`.
 ADDRESS_LIST_NAME = "newest_server_list.bin"
+MIN_FREE_BYTES_FOR_COPY = 32 * 2**20
 MAX_DAMAGED_TICKET_BYTES = 16  # half of a `network_id`
 
 
@@ -152,6 +154,7 @@ class PhoneDirectory:
         self._generation = state.generation
         self._copied_position = _get_position(copy) if (copy := self._find_copy()) else None
         self._import_archived_result(state)
+        self._update_copy(state)  # the last process may have been killed before it
         return Credentials(self._key, encoded_ticket, shipped_list, self.task), state
 
     def write_state(self, state: PhoneState) -> None:
@@ -162,10 +165,7 @@ class PhoneDirectory:
         if state.vote and state.vote.receipt:
             state.genesis = state.genesis or self._genesis
         write_state(self.state_path, state)
-        if (position := _get_position(state)) != self._copied_position:
-            with contextlib.suppress(OSError):  # an older copy is valid too
-                write_state(self._copy_path, state)
-                self._copied_position = position
+        self._update_copy(state)
         held, stored = state.server_list, self._address_list
         is_needed = state.fallback_list and stored and _is_later(stored, held)
         if held != stored and not is_needed:
@@ -178,6 +178,16 @@ class PhoneDirectory:
         with contextlib.suppress(DamagedStateError):
             return read_state(self.state_path) if is_existing_path(self.state_path) else None
         return None
+
+    def _update_copy(self, state: PhoneState) -> None:
+        """The copy must not take the space that the state or the application needs."""
+        with contextlib.suppress(OSError):  # an older copy is valid too
+            if shutil.disk_usage(self.state_path.parent).free < MIN_FREE_BYTES_FOR_COPY:
+                self._copied_position = None
+                self._copy_path.unlink()
+            elif (position := _get_position(state)) != self._copied_position:
+                write_state(self._copy_path, state)
+                self._copied_position = position
 
     def _find_copy(self) -> PhoneState | None:
         with contextlib.suppress(OSError, OperatorError):  # the next write replaces it
@@ -286,9 +296,9 @@ def verify_phone_files(path: Path) -> None:
 
 
 def _get_position(state: PhoneState) -> tuple[object, ...]:
-    """The copy of the state is written when one of these changes: about once in a round."""
-    certificate = state.final_result and state.final_result.certificate
-    return state.voter, state.server_list, certificate, state.contradiction
+    """The copy of the state is written when one of these changes: twice in a round."""
+    results = [held and held.certificate for held in (state.final_result, state.decided_result)]
+    return state.voter, state.server_list, *results, state.contradiction
 
 
 def _find_member(directory: Path) -> Member | None:

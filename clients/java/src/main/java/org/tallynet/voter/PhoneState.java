@@ -23,6 +23,7 @@ final class PhoneState implements Closeable {
     // It detects another chain; signatures keep a forged one out.
     private static final int HASH_PREFIX_SIZE = 8;
     private static final int MAX_UNCHECKED_COUNT = 32;
+    private static final long MIN_FREE_BYTES_FOR_COPY = 32 << 20;
     private static final String LIST_COPY_NAME = "newest_server_list";
     private static final String TICKET_COPY_NAME = "ticket_copy";
     private static final String STATE_COPY_NAME = "state_copy";
@@ -120,6 +121,7 @@ final class PhoneState implements Closeable {
             byte[] content = file.readContent();
             if (content != null) {
                 decodeFields(new RecordReader(content));
+                updateStateCopy(content); // the last process may have been killed before it
             }
         } catch (DurableFile.DamagedException damage) {
             LOGGER.warning(damage.getMessage() + ", so the phone replaces it");
@@ -149,7 +151,14 @@ final class PhoneState implements Closeable {
         }
     }
 
-    private void writeStateCopy(byte[] content) {
+    /** The copy must not take the space that the state or the application needs. */
+    private void updateStateCopy(byte[] content) {
+        if (directory.getUsableSpace() < MIN_FREE_BYTES_FOR_COPY) {
+            copiedPosition = null;
+            new File(directory, STATE_COPY_NAME).delete();
+            new File(directory, STATE_COPY_NAME + ".tmp").delete(); // of a failed write
+            return;
+        }
         byte[] position = encodePosition();
         if (Arrays.equals(position, copiedPosition)) return;
         try (DurableFile copy = DurableFile.open(directory, STATE_COPY_NAME)) {
@@ -160,11 +169,13 @@ final class PhoneState implements Closeable {
         }
     }
 
-    /** The copy of the state is written when one of these changes: about once in a round. */
+    /** The copy of the state is written when one of these changes: twice in a round. */
     private byte[] encodePosition() {
         RecordWriter writer = new RecordWriter();
-        byte[] certificate = finalResult == null ? null : finalResult.certificate;
-        writeOptional(writer, ticket, serverList.statement, certificate, contradiction);
+        for (HeldResult held : new HeldResult[] {finalResult, decidedResult}) {
+            writeOptional(writer, held == null ? null : held.certificate);
+        }
+        writeOptional(writer, ticket, serverList.statement, contradiction);
         return writer.toBytes();
     }
 
@@ -352,7 +363,7 @@ final class PhoneState implements Closeable {
         writer.writeByte(mayHaveVoted ? 1 : 0);
         byte[] content = writer.toBytes();
         file.replaceContent(content);
-        writeStateCopy(content);
+        updateStateCopy(content);
         writeTicketCopy();
         writeListCopy();
     }
