@@ -319,6 +319,17 @@ def test_attendance_is_unknown_while_all_holders_of_a_cell_are_down_in_a_round_w
     assert collect_attendances(simulation) == {None}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operator-9: heartbeats lag a cut")
+@pytest.mark.parametrize("cut_side", ["cell", "proposer"])
+def test_attendance_lacks_no_first_vote_that_follows_a_partition(cut_side):
+    simulation = start_network(15, FIXED_RATES, holders_per_cell=3)
+    holders = simulation.chain.epoch.layout.cells[1].holders
+    simulation.cut_off_peers(holders if cut_side == "cell" else list_proposers(simulation)[:1])
+    admit_votes(simulation, holders[:1])
+
+    assert collect_attendances(simulation) <= {None, (holders[0],)}
+
+
 def test_attendance_of_a_round_without_votes_is_complete_a_minute_after_a_restart():
     simulation = start_network(5, FIXED_RATES)
     assert collect_attendances(simulation) == {()}

@@ -85,6 +85,19 @@ def test_holder_that_stops_in_each_recovery_delays_a_complete_round_for_the_tall
     assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() >= set(others[:-1])
 
 
+def delete_fragments(simulation, servers, height):
+    """Stop `servers`, and return the fragments of `height` that were on their disks."""
+    simulation.stop_peers(servers)
+    fragments = []
+    for server in servers:
+        storage = simulation.nodes[server].storage
+        rows = storage.read_rows(Table.FRAGMENT, height)
+        fragments += (item for row in rows.values() for item in decode_value(row, list[Fragment]))
+        keys = {Key(Table.FRAGMENT, height, name) for name in rows}
+        storage.apply_batch(WriteBatch({}, {}, deletions=keys))
+    return fragments
+
+
 @pytest.mark.parametrize("is_recovered", [False, True])
 def test_vote_counts_if_a_holder_gets_its_absent_fragment_during_the_abort(is_recovered):
     """vote-19. All holders have answered that they lack it."""
@@ -94,14 +107,7 @@ def test_vote_counts_if_a_holder_gets_its_absent_fragment_during_the_abort(is_re
     admit_votes(simulation, [voter])
     simulation.stop_peers([voter])
     (recover_batch if is_recovered else request_checkpoint)(simulation)
-    simulation.stop_peers(servers)
-    fragments = []
-    for server in servers:
-        storage = simulation.nodes[server].storage
-        rows = storage.read_rows(Table.FRAGMENT, height)
-        fragments += (item for row in rows.values() for item in decode_value(row, list[Fragment]))
-        keys = {Key(Table.FRAGMENT, height, name) for name in rows}
-        storage.apply_batch(WriteBatch({}, {}, deletions=keys))
+    fragments = delete_fragments(simulation, servers, height)
     simulation.network.lost_types = set()
     abort_count = simulation.count_marks()[Mark.ABORTED_FOR_LOST_VOTE]
     attempt = simulation.chain.epoch.attempt
@@ -115,6 +121,47 @@ def test_vote_counts_if_a_holder_gets_its_absent_fragment_during_the_abort(is_re
 
     assert simulation.chain.epoch.attempt == attempt
     simulation.nodes[0].process.peer._height_states.get_store(height).add_fragments(fragments)
+
+    assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
+
+
+RECOVERY_LIMIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="vote-19: abandoned at MAX_RECOVERY_COUNT"
+)
+
+
+@pytest.mark.parametrize(
+    "recovery_count",
+    [MAX_RECOVERY_COUNT - 1, pytest.param(MAX_RECOVERY_COUNT, marks=RECOVERY_LIMIT)],
+)
+def test_absent_fragment_that_returns_counts_after_several_recoveries(recovery_count):
+    simulation, servers, (voter,) = start_fleet(3, 1)
+    height = simulation.chain.epoch.height
+    simulation.network.lost_types = {StoreBlob}  # no stored sum replaces the vote
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter])
+    request_checkpoint(simulation)
+    for count in range(recovery_count):
+        simulation.request_abort(0, batch_cell=(height, 0))
+        simulation.wait_until(
+            lambda count=count: len(list_recovered_voters(simulation)) > count,
+            TIMEOUT_SECONDS,
+            "the recovery",
+        )
+    fragments = delete_fragments(simulation, servers, height)
+    simulation.network.lost_types = set()
+    abort_count = simulation.count_marks()[Mark.ABORTED_FOR_LOST_VOTE]
+    start_peers(simulation, servers)
+
+    def restore_fragments(*_):
+        """Run in the event that confirms the abort, which precedes its decision."""
+        if fragments and simulation.count_marks()[Mark.ABORTED_FOR_LOST_VOTE] > abort_count:
+            store = simulation.nodes[0].process.peer._height_states.get_store(height)
+            store.add_fragments(fragments.copy())
+            fragments.clear()
+
+    simulation.hooks.on_send.append(restore_fragments)
+    submit_votes(simulation, servers)
 
     assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
 

@@ -7,7 +7,7 @@ from tallynet.protocol.interface import VoteResult, VoteState
 from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.violation import ViolationError
-from tests.simulation.repeated_votes import FIRST, SECOND
+from tests.simulation.repeated_votes import FIRST, SECOND, THIRD
 from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
@@ -127,3 +127,39 @@ def test_acknowledgement_of_an_aborted_attempt_never_becomes_already_voted():
 
     assert wait_for_answer(simulation, voter, SECOND) is VoteState.ACKNOWLEDGED
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.UNKNOWN
+
+
+LOST_ANSWER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="answers-2: only the lost disk recorded the answer"
+)
+
+
+@LOST_ANSWER
+def test_refusal_of_an_uncounted_voter_outlives_its_disk():
+    simulation, (*others, voter), _ = start_fleet(7, 0)
+    simulation.cut_off_peers([voter])
+    poll_vote(simulation, voter, FIRST)
+    first_answer = poll_vote(simulation, voter, SECOND)
+    run_round(simulation, others)
+    simulation.wipe_peer(voter)
+    simulation.network.cuts.clear()
+    start_peers(simulation, [voter])
+
+    assert wait_for_answer(simulation, voter, SECOND) is first_answer
+
+
+@LOST_ANSWER
+def test_acknowledged_vector_is_not_refused_after_the_refusal_of_another_one():
+    """The limit of retest-1: the voter stores that it has refused a vector, but not which."""
+    simulation, voter = start_with_acknowledged_vote()
+    wiped = [voter, *simulation.chain.epoch.layout.get_cell(voter).holders]
+    for peer in wiped:
+        simulation.wipe_peer(peer)
+    abort_attempt(simulation, list_running_peers(simulation)[0])
+    start_peers(simulation, wiped)
+    simulation.clients[voter].set_vector(1, SECOND)
+    admit_votes(simulation, [voter])
+    wait_for_answer(simulation, voter, THIRD)
+    run_round(simulation, list_running_peers(simulation))
+
+    assert wait_for_answer(simulation, voter, FIRST) in (VoteState.ACKNOWLEDGED, VoteState.UNKNOWN)
