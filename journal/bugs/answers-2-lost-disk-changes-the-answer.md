@@ -5,7 +5,7 @@
 - **Cause:** The absence of an admission on the disk counted as "never admitted", also for heights that the disk does not cover. And the admission of another vector was not consulted.
 - **Fix:** An admission of another vector in an aborted attempt gives `already_voted`. Without any, a peer that was registered in an aborted attempt from before its disk answers `vote_unknown`. `TrainingLoop` no longer logs that answer as "not counted".
 - **Cost:** A peer that first starts, or is moved, during a round with an abort gets `vote_unknown` for a late vote of that round.
-- **Tests:** the last three of `tests/simulation/test_repeated_refusal.py`.
+- **Tests:** `test_acknowledgement_of_an_aborted_attempt_never_becomes_round_closed` and the three tests after it, in `tests/simulation/test_repeated_refusal.py`.
 
 ## What no fix can keep
 
@@ -19,3 +19,5 @@ All disks of the network are then the same in both cases, so one of the two answ
 | Keep the admissions of released cells for ever | They are on the holders whose loss has caused the abort. |
 
 A running phone has no marker of a lost disk, so it cannot tell a lost receipt of an aborted attempt from a round that it slept through. It answers `round_closed`.
+
+Release 0.3.0 promised the same answer, so the README lists this, with the limit of [retest-1](retest-1-acknowledged-vector-gets-already-voted.md). `test_refusal_of_an_uncounted_voter_outlives_its_disk` and the test after it are expected to fail.

@@ -43,6 +43,7 @@ The same reply ends a lead: with one of five servers down and another wiped, no 
 
 **Cost:** In a round without a known vote, `--not-voted` fails for a minute after the proposer's restart or election, and while the first proposer is down and no other is elected. It would list every peer then.
 **Limit:** A cell that is cut off from a running proposer can admit a round's first vote. The list lacks that vote until the heartbeats have dropped the cell's holders, within about a minute.
+A tester, a model, also saw it on real processes for 10 to 12 s, through a proposer that was itself cut off. Both stay open, and `test_attendance_lacks_no_first_vote_that_follows_a_partition` is expected to fail.
 
 ## Test
 

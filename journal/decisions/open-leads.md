@@ -16,12 +16,14 @@ Each comes from reading the code unless it says otherwise, and some were read be
 
 | lead | what is known |
 | --- | --- |
-| Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. |
+| Votes of aborted attempts are not counted. | Seen in random runs of 0.3.0 whose disks were not kept: 7 votes untraced in one series. In another, two voters were cut off while a holder was rolled back, and one voter was removed after the abort. In 52 later runs, each of 9 omitted votes had its voter and two other servers down until the round's end, which [the promise](../../docs/guarantees.md#aborts) allows. |
 
 ## Possible wrong answers and leaks
 
 | lead | what is known |
 | --- | --- |
+| A server without fragments reports `last_erased_round` at once, and may later store slices of that round as a substitute. | From reading. A search of the disks for erased votes found none in 52 runs. |
+| After a recovery, a visit blames the network's task for a checkpoint that has a later task and no replaced round. | From reading; see [ops4-4](../bugs/ops4-4-visit-blames-the-task-after-a-recovery.md). |
 
 ## Possible stalls
 
@@ -30,6 +32,8 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | A voter with a downlink of 48 kbit/s is not ready for 150 s under faults. | Seen once on real processes. In 22 simulated runs with labels of 16 s, it caught up after at most 59 s; four more ended before it had. A restart costs two downloads, and the rounds that end meanwhile. The simulated downlink is one queue, unlike competing connections. |
 | `last_erased_round` does not rise on every peer for 180 s, on a loaded machine. | Seen twice, without logs. [The search](erasure-stall.md) found two possible causes, and one is fixed. |
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
+| A voter's first two delegates both have partial links. | It follows only two notices, and the second can be too late for a short straggler timeout; see [vote-178](../bugs/vote-178-delegate-misses-holders.md). |
+| No candidate for the proposer both misses all earlier ones and reaches a quorum. | An idle network would record no sum until a vote or a heal; see [hang-1001](../bugs/hang-1001-blocked-proposer-records-no-sum.md). No run had such links. |
 | Two soaks of 30 peers during the speed work | In one, three removals took minutes, and failed `membership_change_missing`. In the other, rounds with wrong rates took 60 to 74 s. Neither was compared with 0.3.0. |
 | Simulator seed 7300092 | It exceeded its budget of aborts under partial links on a developer's tree, and passed before and after. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
@@ -43,19 +47,20 @@ Each comes from reading the code unless it says otherwise, and some were read be
 - A read of a whole tally without `partial` costs the server two copies of it.
 - `gateway import` needs one decision for each run of indices, so interleaved tickets of two cohorts take one for each phone.
 - Task files are deleted by their modification time. After a backward clock step, one may be downloaded again.
+- `quorum_time` was once 74 s late on real processes, since all holders stopped 1.4 s after the quorum. That lengthens the wait for the target.
 - A 503 for old labels delays a running phone's other requests to that URL.
 
 ## Not run
 
 | area | cases |
 | --- | --- |
-| Disks | Resumed machine snapshots; three or more rollbacks at once; writes reordered below the file system; a power loss in an operator's command or after a denial; damaged fragments in a resumed upload |
-| Durability after this round's fixes | Task files, absences of 10 minutes and power loss in the random losses; two real processes with one key in a cell of three |
-| Recoveries | With `learn visit` or the Java keyboard; `cluster recover` of 0.3.0 on a chain of version 8; forwarded evidence across one that uses a list's sequence again; the dashboard afterwards |
-| Upgrades | New running and Java phones whose gateways all run 0.3.0; over 32 keepers in a mixed network; new Java and visiting phones under the upgrade's load |
+| Disks | Resumed machine snapshots; three or more rollbacks at once, or rollbacks timed against one decision; read errors; writes reordered below the file system; a power loss after a denial; damaged fragments in a resumed upload |
+| Durability after this round's fixes | Task files, absences of 10 minutes and power loss in the random losses; the check of recorded requests with over 32 keepers; two real processes with one key in a cell of three |
+| Recoveries | `cluster recover` of 0.3.0 on a chain of version 8; forwarded evidence across one that uses a list's sequence again; the dashboard afterwards |
+| Upgrades | New running and Java phones whose gateways all run 0.3.0; over 32 keepers in a mixed network |
 | Expiry | A kill or a rollback between two of its steps |
-| Links | Round-trip delays and packet loss on real processes; a slow leader with hundreds of voters; a loss that is reported for 30 s on a merely slow link; enough pending votes for `_limit_request` |
-| Phones | `Retry-After` at every new URL; a shared name with cuts after 40,000 bytes; a clock step during a task change; Java's own evidence behind a shared name |
+| Links | A slow leader with hundreds of voters; a loss that is reported for 30 s on a merely slow link; enough pending votes for `_limit_request` |
+| Phones | `Retry-After` at every new URL; a shared name with cuts after 40,000 bytes; a clock step during a task change; a new learner after 80 tasks on real servers (45 passed); Java's own evidence behind a shared name |
 | Checks | The simulator's late voter meets no paused gateway |
 | Size | [Four cases](nine-machines.md#not-run) with large rounds; large or unusual rosters; the connection limit of `--metrics-listen` |
 | Clients | Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
