@@ -791,6 +791,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-280: a readable tally was reported as lost](bugs/ret-280-replaced-sum-reported-as-lost.md)
 - [ret-420: a fold of the open round went on after the round's Final](bugs/ret-420-a-void-fold-goes-on.md)
 - [retest6-1: at cluster version 7, a restored server that is no keeper never erased](bugs/retest6-1-restored-server-without-a-share-erases-nothing.md)
+- [retest6-2: the replacement of a lost disk waited for a status that only it could clear](bugs/retest6-2-lost-disk-waits-for-a-null-status.md)
 - [retest8-1 and retest8-2: faults of the copy of a phone's state](bugs/retest8-1-faults-of-the-copy-of-a-state.md)
 - [retest-1: an acknowledged vector got `already_voted` after a lost disk](bugs/retest-1-acknowledged-vector-gets-already-voted.md)
 - [retest-2: a needless recovery still deleted an applied order from the ledger](bugs/retest-2-needless-recovery-changes-the-ledger.md)

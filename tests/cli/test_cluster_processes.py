@@ -11,6 +11,7 @@ from types import SimpleNamespace
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from tallynet.cluster import status
 from tallynet.cluster.creation import create_cluster
@@ -68,6 +69,18 @@ def test_status_explains_a_round_below_the_quorum(create_running_cluster):
     assert "Peers: 3 ready, 1 stopped." in output
     assert "Round 1 (attempt 1) is not final" in output
     assert "quorum: 3 of 4 registered peers" in output
+
+
+def test_status_of_a_missing_round_says_to_start_a_server_whose_disk_is_lost(
+    create_running_cluster, monkeypatch
+):
+    """retest6-2: `first_missing_round` can stay set until that server runs again."""
+    cluster = create_running_cluster(1)
+    peer_status = replace(cluster.peers[0].create_client().get_status(), first_missing_round=1)
+    monkeypatch.setattr(status, "query_statuses", lambda peers: dict.fromkeys(peers, peer_status))
+
+    output = run_command("cluster", "status", cluster.directory)
+    assert "replace no intact disk, and start any stopped server" in output
 
 
 def test_paused_peer_is_unresponsive_and_can_be_stopped(create_running_cluster, monkeypatch):

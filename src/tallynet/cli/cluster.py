@@ -235,7 +235,8 @@ def print_status(selection: Cluster, as_json: bool) -> None:
             round_number = peer.status.first_missing_round
             click.echo(
                 f"Peer {peer.index}: still copying round {round_number}, "
-                "or waiting for another server's share of it; replace no disk."
+                "or waiting for another server's share of it; "
+                "replace no intact disk, and start any stopped server."
             )
     statuses = [peer.status for peer in status.peers if peer.status]
     _print_lost_rounds(statuses)
