@@ -297,7 +297,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [devices-5: one flipped bit ended every visit](bugs/devices-5-flipped-bit-ended-every-visit.md)
 - [devices-6: an expired TLS root stranded Python phones](bugs/devices-6-expired-tls-root.md)
 - [devices-7: the documented migration of a `TorchLearner` ended its bridge](bugs/devices-7-torch-migration-ended-the-bridge.md)
-- [devices-8: a phone on a thin link cancels its own upload (open in Java)](bugs/devices-8-phone-cancels-its-slow-upload.md)
+- [devices-8: a phone on a thin link cancels its own upload (open)](bugs/devices-8-phone-cancels-its-slow-upload.md)
 - [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
 - [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
 - [disk-3: an idle peer did not notice a deleted `state/`](bugs/disk-3-idle-peer-misses-deleted-state.md)

@@ -1,4 +1,4 @@
-# devices-8: a phone on a thin link cancels its own upload (open in Java)
+# devices-8: a phone on a thin link cancels its own upload (open)
 
 ## Found
 
@@ -20,7 +20,7 @@ All on real processes with 50,000 probes, on a loaded machine, in one or two run
 
 The second form helps only where the whole vote fits into a gateway's 30 s for a body. Below that rate, the phone loses 30 s instead of 15 s before it turns to parts, and at 12 kbit/s it exceeds a visit's 120 s. So neither was kept. A gateway that kept the received prefix of a body would remove the loss at every rate, and for Java too, which lacks that socket option.
 
-## Fix in Python
+## A fix in Python, which was undone
 
 The phone reads from the kernel how many bytes the server has acknowledged. The 15 s count from the last progress, unless the rate so far is too low for the gateway's 30 s; then they count from the start, as before. So no rate pays for the gain. A kernel that does not report that number keeps the socket's timeout.
 
@@ -32,7 +32,10 @@ One visit with a vote of 50,000 probes, three servers, and an uplink that `tc` l
 | Python, after | 20 s | 25 s | 72 s | 86 s |
 | Java | 41 s | 52 s | not run | not run |
 
-## Still open
+It was `ba11f1d1`, and caused a worse bug (retest8-3, found by a tester, a model). The kernel of a paused gateway keeps acknowledging the body, so the phone took that for progress, and left after about 40 s instead of 15 s.
+A running phone at 32 kbit/s then missed its round in 2 of 2 runs, and was counted in 2 of 2 without the change. A doubled upload is better than a lost vote. Only an answer of the gateway's process can prove progress.
+
+## Other options
 
 Below about 26 kbit/s, the first request cannot succeed, and costs 15 s. Java cannot read the acknowledged bytes. These were considered for it, and not built:
 
@@ -42,4 +45,4 @@ Below about 26 kbit/s, the first request cannot succeed, and costs 15 s. Java ca
 
 ## Test
 
-`tests/clients/test_slow_upload.py`. Its Java test is expected to fail.
+`tests/clients/test_slow_upload.py`. One test for each client is expected to fail.

@@ -7,7 +7,6 @@ import re
 import socket
 import ssl
 import threading
-import time
 import urllib.parse
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -25,15 +24,12 @@ from tallynet.phone.tls_root import extend_root_validity
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
 from tallynet.runtime.dialer import Dialer
 from tallynet.runtime.hosts import resolve_host
-from tallynet.runtime.sockets import count_acknowledged_bytes
 from tallynet.voter_protocol.bodies import MAX_ENVELOPE_BYTES
 from tallynet.voter_protocol.codec import compute_max_payload_size
 from tallynet.voter_protocol.statements import Task
 
-SERVER_BODY_TIMEOUT_SECONDS = 30.0
-# The limit also stops a server that sends a byte at a time.
-REQUEST_TIMEOUT_SECONDS = SERVER_BODY_TIMEOUT_SECONDS + SOCKET_TIMEOUT_SECONDS
-_MIN_MONITORED_BYTES, _MONITOR_INTERVAL_SECONDS = 8192, 0.5  # of a request's body
+# A server accepts a body for 30 s. The limit also stops one that sends a byte at a time.
+REQUEST_TIMEOUT_SECONDS = 45.0
 MAX_RETRY_AFTER_SECONDS = 3600
 MAX_BODY_BYTES = compute_max_payload_size(Task(MAXIMUM_PROBE_COUNT, 2, "")) + MAX_ENVELOPE_BYTES
 # Of a `Read`, which can be a tally. A server closes a connection after that time.
@@ -99,7 +95,7 @@ class HttpsTransport:
         try:
             exchange.start()
             limit = READ_TIMEOUT_SECONDS if is_read else REQUEST_TIMEOUT_SECONDS
-            exchange.wait_for_answer(min(request.timeout_seconds, limit))
+            exchange.join(min(request.timeout_seconds, limit))
         finally:
             with self._lock:
                 self._exchanges.remove(exchange)
@@ -199,27 +195,6 @@ class _Connection(http.client.HTTPSConnection):
             self.sock = self._tls_context.wrap_socket(tcp_socket, server_hostname=name)
 
 
-class _UploadMonitor:
-    """It replaces the socket's timeout, which also runs while the kernel is sending the body."""
-
-    def __init__(self, link: socket.socket, body_size: int, timeout_seconds: float) -> None:
-        self._link, self._body_size, self._timeout_seconds = link, body_size, timeout_seconds
-        self.initial_count = self._last_count = count_acknowledged_bytes(link)
-        self._start_time = self._progress_time = time.monotonic()
-
-    def has_timed_out(self) -> bool:
-        """Return whether the upload has stalled, or is too slow for the server's limit."""
-        now = time.monotonic()
-        if (count := count_acknowledged_bytes(self._link)) > self._last_count:
-            self._last_count, self._progress_time = count, now
-        seconds = now - self._start_time
-        required_count = self._body_size * min(1.0, seconds / SERVER_BODY_TIMEOUT_SECONDS)
-        is_too_slow = self._last_count - self.initial_count < required_count
-        return (
-            now - (self._start_time if is_too_slow else self._progress_time) > self._timeout_seconds
-        )
-
-
 class _Exchange(threading.Thread):
     """It closes the connection unless the answer is complete."""
 
@@ -229,20 +204,11 @@ class _Exchange(threading.Thread):
         self._path = f"{base_path}/v1/{request.route}?{urllib.parse.urlencode(request.query)}"
         self._max_bytes = MAX_READ_BYTES if request.route == "read" else MAX_BODY_BYTES
         self._is_cancelled = False
-        self._monitor: _UploadMonitor | None = None
         self.is_complete = False
         self.status = 0
         self.content = bytearray()
         self.retry_after = ""
         self.failure = "the request timed out"
-
-    def wait_for_answer(self, timeout_seconds: float) -> None:
-        deadline = time.monotonic() + timeout_seconds
-        is_large = len(self._request.body or b"") >= _MIN_MONITORED_BYTES
-        while self.is_alive() and (seconds := deadline - time.monotonic()) > 0:
-            if (monitor := self._monitor) and not self.status and monitor.has_timed_out():
-                return
-            self.join(min(seconds, _MONITOR_INTERVAL_SECONDS) if is_large else seconds)
 
     def cancel_request(self) -> None:
         self._is_cancelled = True
@@ -278,18 +244,12 @@ class _Exchange(threading.Thread):
         return self._send_request()
 
     def _send_request(self) -> http.client.HTTPResponse:
-        self._monitor = None
         if self._connection.sock is None and not self._is_cancelled:
             self._connection.timeout = self._request.connect_timeout_seconds
             self._connection.connect()
         if self._is_cancelled:
             raise TimeoutError
-        link, timeout_seconds = self._connection.sock, self._request.socket_timeout_seconds
-        if (body_size := len(self._request.body or b"")) >= _MIN_MONITORED_BYTES:
-            monitor = _UploadMonitor(link, body_size, timeout_seconds)
-            if monitor.initial_count:  # it includes the handshake, if the kernel reports it
-                self._monitor, timeout_seconds = monitor, REQUEST_TIMEOUT_SECONDS
-        link.settimeout(timeout_seconds)
+        self._connection.sock.settimeout(self._request.socket_timeout_seconds)
         if self._request.body is None:
             self._connection.request(
                 "GET", self._path, None, {"Authorization": self._request.authorization}

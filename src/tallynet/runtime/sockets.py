@@ -1,7 +1,6 @@
 """The kernel's options and state of TCP sockets."""
 
 import asyncio
-import contextlib
 import fcntl
 import socket
 import struct
@@ -13,7 +12,6 @@ _LINUX_PLATFORMS = ("linux", "android")  # Android has its own name from Python 
 _IP_BIND_ADDRESS_NO_PORT = 24  # Linux; the socket module has it from Python 3.12
 # `tcpi_retransmits`, `tcpi_probes` and `tcpi_last_ack_recv` of linux/tcp.h
 _TCP_INFO = struct.Struct("2xBB52xI")
-_BYTES_ACKED = struct.Struct("120xQ")  # `tcpi_bytes_acked`
 
 
 class TcpState(NamedTuple):
@@ -56,15 +54,6 @@ def read_tcp_state(stream: asyncio.BaseTransport) -> TcpState:
     data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     timeout_count, probe_count, silent_milliseconds = _TCP_INFO.unpack(data)
     return TcpState(timeout_count, silent_milliseconds / 1000, probe_count)
-
-
-def count_acknowledged_bytes(tcp_socket: socket.socket) -> int:
-    """Return the bytes that the other side has received so far; 0 where the kernel cannot tell."""
-    if sys.platform in _LINUX_PLATFORMS:
-        with contextlib.suppress(OSError, struct.error):
-            data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_ACKED.size)
-            return int(_BYTES_ACKED.unpack(data)[0])
-    return 0
 
 
 def count_kernel_bytes(stream: asyncio.BaseTransport) -> int:
