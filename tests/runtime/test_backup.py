@@ -16,6 +16,7 @@ from tallynet.phone.directory import PhoneDirectory
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table, WriteBatch
+from tallynet.protocol.versions import VERSION_8
 from tallynet.runtime import backup, host_record
 from tallynet.runtime.commit_counter import RECORD_BYTES, CommitRecord, write_commit_record
 from tallynet.runtime.database import Owner
@@ -396,6 +397,7 @@ async def test_backup_fails_if_blob_files_were_deleted(peer_path, tmp_path, name
     command = [*BACKUP_COMMAND, peer_path, tmp_path / "backup"]
     with contextlib.ExitStack() as resources:
         storage = resources.enter_context(open_peer(peer_path))
+        storage.format_version = VERSION_8
         for key in (Key(Table.BLOB, 1, b"a"), Key(Table.BLOB, 2, b"b")):
             await write_batch(storage, WriteBatch({key: b"value"}, {}))
         if not is_running:
@@ -420,6 +422,7 @@ async def test_backup_expects_no_blob_that_the_peer_has_deleted(
     keys = [Key(Table.BLOB, number, b"a") for number in (1, 2, 3)]
     counter_path = peer_path / "state/peer.sqlite-commits"
     with open_peer(peer_path) as storage:
+        storage.format_version = VERSION_8
         await write_batch(storage, WriteBatch(dict.fromkeys(keys, b"value"), {}))
         old_content = counter_path.read_bytes()
         rows = dict.fromkeys(keys[::2], b"value")
@@ -442,3 +445,18 @@ def test_backup_gives_up_if_each_snapshot_meets_a_decision(peer_path, tmp_path, 
 
     assert "during each of 100 listings" in output
     assert not (tmp_path / "backup").exists()
+
+
+@pytest.mark.parametrize(("format_version", "record_count"), [(7, 1), (8, 2)])
+@run_async
+async def test_commit_counter_has_the_blob_count_only_from_format_8(
+    peer_path, format_version, record_count
+):
+    counter_path = peer_path / "state/peer.sqlite-commits"
+    with open_peer(peer_path) as storage:
+        assert counter_path.stat().st_size == RECORD_BYTES
+        storage.format_version = format_version
+        await write_batch(storage, WriteBatch({Key(Table.BLOB, 1, b"a"): b"value"}, {}))
+        assert counter_path.stat().st_size == record_count * RECORD_BYTES
+    with open_peer(peer_path):
+        assert counter_path.stat().st_size == record_count * RECORD_BYTES

@@ -1,6 +1,7 @@
 """`POST /v1/recovery` carries out only what the operator has signed for this peer and height."""
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from tallynet.protocol.genesis import Removal
@@ -42,3 +43,19 @@ def test_invalid_orders_are_refused(prepare_network):
     for _ in range(2):  # a repeated order changes nothing
         expected = {"height": height + 1, "ballot_heights": [height]}
         assert post_order(order, removals).parse_json() == expected
+
+
+@pytest.mark.parametrize("cluster_version", [7, 8])
+def test_ballot_heights_are_stored_only_from_version_8(prepare_network, cluster_version):
+    network, peers = prepare_network(3, cluster_version=cluster_version)
+    start_peers(peers)
+    peers[1].kill()
+    peers[2].kill()
+    height, removals = peers[0].get_status()["height"], list(map(network.sign_removal, (1, 2)))
+    key, digest = network.operator_key.private_key, network.genesis.compute_digest()
+    request = RecoveryRequest(sign_change(RecoveryOrder(height, 0, (1, 2)), key, digest), removals)
+
+    reply = peers[0].send_request("POST", "/v1/recovery", msgspec.json.encode(request))
+
+    assert reply.parse_json()["ballot_heights"] == [height]
+    assert (peers[0].path / "state/recovery-heights.json").exists() == (cluster_version == 8)

@@ -6,7 +6,7 @@ one. Neither is an error to it, so without this record, fsynced commits could va
 The record is synced after its commit, and before the peer acts on that commit. It can therefore be
 too low only by a commit that had no effect, and never too high.
 
-The number of blob files follows it, so that `peer backup` notices a deleted one.
+From format 8 on, the number of blob files follows it, so that `peer backup` notices a deleted one.
 """
 
 import fcntl
@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tallynet.errors import OperatorError
+from tallynet.protocol.versions import VERSION_8
 from tallynet.runtime.files import PRIVATE_FILE_MODE
 
 _FIELD = struct.Struct("<qq")  # a value and its bitwise complement
@@ -33,7 +34,7 @@ def read_commit_record(descriptor: int) -> CommitRecord:
 
 
 def read_blob_count(descriptor: int) -> int:
-    """Return 0 if the last commit is of release 0.3.0, which overwrites only the record."""
+    """Return 0 if the last commit has a format below 8, which writes only the record."""
     commit_count, _, blob_commit_count, blob_count = _read_fields(descriptor, 2 * RECORD_BYTES)
     return blob_count if blob_commit_count == commit_count else 0
 
@@ -73,5 +74,6 @@ class CommitCounter:
     def read_record(self) -> CommitRecord:
         return read_commit_record(self._descriptor)
 
-    def write_record(self, record: CommitRecord, blob_count: int) -> None:
-        _write_fields(self._descriptor, *record, record.commit_count, blob_count)
+    def write_record(self, record: CommitRecord, blob_count: int, format_version: int) -> None:
+        blob_fields = (record.commit_count, blob_count) if format_version >= VERSION_8 else ()
+        _write_fields(self._descriptor, *record, *blob_fields)

@@ -110,7 +110,7 @@ class Storage:
             self._blobs = BlobFiles(path.parent)
             self._blobs.sync_recovered_names()
             record = CommitRecord(self.commit_count, self._decided_height)
-            self._counter.write_record(record, self._blobs.count_names())
+            self._counter.write_record(record, self._blobs.count_names(), self.format_version)
             self._file_states = {str(file): file.stat() for file in list_database_files(path)}
             self._thread = resources.enter_context(contextlib.closing(WriterThread()))
             self._resources = resources.pop_all()
@@ -213,7 +213,7 @@ class Storage:
                 self._blobs.write_files(blob_batch)
                 commit_batch(self._write_cursor, batch, header)
                 self._check_files()
-                self._counter.write_record(record, blob_count)
+                self._counter.write_record(record, blob_count, header.format_version)
                 if self._markers is not None:
                     self._markers.write_record(record)
                 self._checkpointer.run_due_checkpoint(record.commit_count)

@@ -10,6 +10,7 @@ import msgspec
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.protocol.roles.proposer.recovery import QUORUM_REFUSAL, RecoveryPlan
+from tallynet.protocol.versions import VERSION_8
 from tallynet.runtime.api.bodies import RecoveryRequest, RecoveryResult
 from tallynet.runtime.api.endpoints import Endpoint
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
@@ -75,6 +76,8 @@ class RecoveryRoute:
     def _record_ballot_height(self, height: int) -> None:
         """It precedes the proposal, so that a command that is repeated after a restart finds it."""
         self._ballot_heights.add(height)
+        if self._peer.cluster_version < VERSION_8:
+            return
         try:
             replace_file(self._heights_path, msgspec.json.encode(self._read_ballot_heights()))
         except OSError as error:
