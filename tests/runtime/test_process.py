@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import http.client
 import json
+import os
 import resource
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -16,7 +19,7 @@ from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.frames import decode_messages, encode_messages
 from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.runtime.database import DATABASE_NAME
-from tests.cluster.support import wait_until
+from tests.cluster.support import HANG_TIMEOUT_SECONDS, wait_until
 from tests.runtime import support
 from tests.runtime.databases import execute_statement
 from tests.runtime.processes import (
@@ -142,20 +145,38 @@ def test_signal_whose_exception_is_discarded_at_the_start_stops_the_peer(prepare
     assert peer.wait_for_exit() == 0
 
 
+def check_vote_after_deletion(peer, path):
+    """The peer is stopped during the deletion, since each of its commits renames a file.
+
+    It can notice the deletion before the vote and reopen its API, so the connection precedes both.
+    """
+    headers = {"Authorization": f"Bearer {peer.config.api_token}"}
+    connection = http.client.HTTPConnection("127.0.0.1", peer.config.api_port, HANG_TIMEOUT_SECONDS)
+    with contextlib.closing(connection):
+        connection.request("GET", "/v1/status", headers=headers)
+        response = connection.getresponse()
+        assert response.read() and not response.will_close
+        peer.process.send_signal(signal.SIGSTOP)
+        try:
+            os.waitpid(peer.process.pid, os.WUNTRACED)
+            shutil.rmtree(path)
+        finally:
+            peer.process.send_signal(signal.SIGCONT)
+        with pytest.raises(ConnectionError):
+            connection.request("PUT", f"/v1/rounds/2/vote{WAIT}", generate_vote(0), headers)
+            connection.getresponse()
+
+
 def test_running_peer_notices_that_its_directories_are_gone(prepare_network):
     _, peers = prepare_network(3)
     start_peers(peers)
     labels, peer = run_round(peers, 1), peers[0]
-    shutil.rmtree(peer.path / "state")
-    with pytest.raises(ConnectionError):
-        peer.put_vote(2, generate_vote(0))
+    check_vote_after_deletion(peer, peer.path / "state")
     wait_until(lambda: peer.has_logged("database_missing"))
     peer.wait_for_state()
     assert peer.get_resource(f"/v1/rounds/1/labels{WAIT}").body == labels
 
-    shutil.rmtree(peer.path)
-    with pytest.raises(ConnectionError):
-        peer.put_vote(2, generate_vote(0))
+    check_vote_after_deletion(peer, peer.path)
     assert peer.wait_for_exit() == 1
     assert peer.has_logged("was deleted, moved or replaced")
 
