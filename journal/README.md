@@ -792,6 +792,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-420: a fold of the open round went on after the round's Final](bugs/ret-420-a-void-fold-goes-on.md)
 - [retest6-1: at cluster version 7, a restored server that is no keeper never erased](bugs/retest6-1-restored-server-without-a-share-erases-nothing.md)
 - [retest6-2: the replacement of a lost disk waited for a status that only it could clear](bugs/retest6-2-lost-disk-waits-for-a-null-status.md)
+- [retest7-1: a second recovery applied the settings of a withdrawn order](bugs/retest7-1-second-recovery-applies-a-withdrawn-order.md)
+- [retest7-2: a recovery lowered the minimum of votes to that of a refused order](bugs/retest7-2-refused-order-lowers-the-minimum.md)
 - [retest8-1 and retest8-2: faults of the copy of a phone's state](bugs/retest8-1-faults-of-the-copy-of-a-state.md)
 - [retest-1: an acknowledged vector got `already_voted` after a lost disk](bugs/retest-1-acknowledged-vector-gets-already-voted.md)
 - [retest-2: a needless recovery still deleted an applied order from the ledger](bugs/retest-2-needless-recovery-changes-the-ledger.md)
@@ -825,6 +827,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [upgrade-31: a proposer of 0.3.0 never aborted for a blocked cell with an upgraded leader](bugs/upgrade-31-old-proposer-ignores-a-blocked-cell.md)
 - [upgrade-32: the first height of version 8 needed all three holders of a cell](bugs/upgrade-32-first-round-needs-all-three-holders.md)
 - [upgrade-33: a recovery withdrew settings that had applied before the upgrade](bugs/upgrade-33-old-ledger-lacks-verdicts.md)
+- [upgrade-40: two new stored forms were written at cluster version 7](bugs/upgrade-40-two-stored-forms-lack-their-version.md)
 - [vote-1: an abort drops acknowledged votes that can be rebuilt](bugs/vote-1-partial-link-drops-carried-vote.md)
 - [vote-2: after an abort, a refused vector is counted in place of the acknowledged one](bugs/vote-2-abort-carries-refused-vector.md)
 - [vote-3: a second vector blocks the carry-over of the first](bugs/vote-3-second-vector-blocks-carry-over.md)

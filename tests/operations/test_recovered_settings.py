@@ -15,6 +15,13 @@ def change_settings(network, *options):
     run_command("settings", "set", network.directory, network.peer_path, *options)
 
 
+def run_round_without_last_server(network, round_number):
+    """Its `Final` refuses a quorum of 100%."""
+    for client in (network.network.clients[index] for index in (0, 1)):
+        client.submit_vote(round_number, np.full(PROBE_COUNT, 1), HANG_TIMEOUT_SECONDS)
+    network.client.get_labels(round_number, HANG_TIMEOUT_SECONDS)
+
+
 @pytest.mark.parametrize("state", ["pending in the backup", "seen applied", "not seen applied"])
 def test_first_round_after_a_recovery_has_the_raised_minimum(start_network, state):
     """recovery-41."""
@@ -90,9 +97,7 @@ def test_refusal_of_a_repeated_quorum_reverts_no_other_setting(start_network):
 
     output = network.run_recovery(0)
 
-    for index in (0, 1):
-        network.network.clients[index].submit_vote(1, np.full(PROBE_COUNT, 1), HANG_TIMEOUT_SECONDS)
-    network.client.get_labels(1, HANG_TIMEOUT_SECONDS)
+    run_round_without_last_server(network, 1)
     answer = network.client.get_settings()
     assert answer.settings.minimum_label_votes == 2
     assert [order.state for order in answer.orders] == ["refused", "applied"]
@@ -117,3 +122,36 @@ def test_recovery_names_a_task_file_that_no_backup_has(start_network, tmp_path):
     assert file_digest in output and "`tallynet task restore`" in output
     run_command("task", "restore", network.peer_path, path)
     assert "task restore" not in network.run_recovery(0)
+
+
+def test_second_recovery_repeats_no_value_of_a_withdrawn_order(start_network):
+    """retest7-1."""
+    network = start_network(1)
+    network.back_up_servers("backup")
+    options = ("--quorum-percent=100", "--retained-rounds=1", "--minimum-label-votes=2")
+    change_settings(network, *options)
+
+    for _ in range(2):
+        network.restore_servers("backup")
+        network.run_recovery(0)
+        network.run_round(1, 1)
+        run_command("keys", "list", network.directory)
+
+    orders = network.client.get_settings().orders
+    assert [order.changes for order in orders] == [{"minimum_label_votes": 2}]
+
+
+def test_refused_order_does_not_lower_a_minimum_that_is_pending_in_the_backup(start_network):
+    """retest7-2."""
+    network = start_network(3)
+    change_settings(network, "--minimum-label-votes=3")
+    network.back_up_servers("backup")
+    network.run_round(1, 1)
+    change_settings(network, "--minimum-label-votes=2", "--quorum-percent=100")
+    run_round_without_last_server(network, 2)
+    network.restore_servers("backup")
+
+    network.run_recovery(0)
+
+    run_round_without_last_server(network, 1)
+    assert network.client.get_settings().settings.minimum_label_votes == 3

@@ -14,12 +14,13 @@ from tallynet.cluster.damaged_peers import (
     read_last_stored_height,
 )
 from tallynet.cluster.key_orders import format_key_id, submit_orders
-from tallynet.cluster.ledger import Ledger, read_ledger
+from tallynet.cluster.ledger import Ledger
 from tallynet.cluster.recovery import (
     has_recovery_decision,
     list_missing_task_files,
     list_overtaken_orders,
     list_recovery_orders,
+    read_withdrawal,
     record_applied_removals,
     recover_network,
     repeat_reverted_removals,
@@ -74,11 +75,8 @@ def recover_without_quorum(
     client.prepare_recovery(timeout)
     first_status = client.get_status()
     last_round = first_status.last_final_round
-    ledger = read_ledger(directory)  # before a signature merges the chain into it
-    minimum = ledger.find_doubtful_minimum(
-        first_status.key_sequence, first_status.minimum_label_votes
-    )
-    doubtful = ledger.withdraw_doubtful_orders(first_status.key_sequence)
+    # Before a signature merges the chain into the ledger.
+    ledger, (doubtful, minimum, _) = read_withdrawal(directory, client, first_status)
     if after_round != last_round:
         open_round = last_round + (2 if first_status.unconfirmed_decision_count else 1)
         removal = " The lost peers are removed, and must never run again." if lost_peers else ""
@@ -201,7 +199,7 @@ def _describe_doubtful_orders(orders: list[KeyOrder], minimum: int | None) -> st
     return (
         " The recovery withdraws the settings orders that the chain lacks and the ledger has not "
         f"seen applied, so give them again if you need them: {changes}."
-    ) * bool(changes) + f" It keeps the raised minimum_label_votes = {minimum}." * bool(minimum)
+    ) * bool(changes) + f" It keeps minimum_label_votes = {minimum}." * bool(minimum)
 
 
 def _prepare_withdrawal(directory: Path, client: Client, sequence: int) -> tuple[KeyOrder, ...]:
@@ -211,9 +209,9 @@ def _prepare_withdrawal(directory: Path, client: Client, sequence: int) -> tuple
     """
     if (status := client.get_status()).key_sequence >= sequence:
         return ()
-    orders = list_recovery_orders(directory, status)
+    orders = list_recovery_orders(directory, client, status)
     try:
-        withdraw_doubtful_orders(directory, status)
+        withdraw_doubtful_orders(directory, client, status)
     except (OperatorError, OSError) as error:  # as in `_record_lost_peers`
         click.echo(f"Warning: the ledger keeps the withdrawn settings orders: {error}", err=True)
     return orders

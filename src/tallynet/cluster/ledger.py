@@ -16,15 +16,14 @@ from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
-from tallynet.protocol.records.settings_history import SettingChanges, Verdicts, decode_changes
+from tallynet.protocol.records.settings_history import Verdicts, decode_changes
 from tallynet.runtime.documents import read_document, write_document
 from tallynet.runtime.files import is_existing_path
 
 LEDGER_NAME = "ledger.json"
 NEXT_INDEX_NAME = "next-index.json"
-QUORUM_SETTINGS = {"quorum_percent", "cohort_minimum_percent"}  # a `Final` checks them on its votes
 # The verdict on an order that has only these depends on neither the round nor another order.
-_UNCONDITIONAL_SETTINGS = {
+UNCONDITIONAL_SETTINGS = {
     "straggler_timeout_seconds",
     "target_participation_percent",
     "target_timeout_seconds",
@@ -132,38 +131,13 @@ class Ledger(Struct):
             and order.sequence not in self.effective_sequences
         ]
         if self.verdict_height != self.merged_height and all(
-            order in self.applied_orders and decode_changes(order).keys() <= _UNCONDITIONAL_SETTINGS
+            order in self.applied_orders and decode_changes(order).keys() <= UNCONDITIONAL_SETTINGS
             for order in doubtful
         ):
             return []
         self.applied_orders = [order for order in self.applied_orders if order not in doubtful]
         self.pending_orders = [order for order in self.pending_orders if order not in doubtful]
         return doubtful
-
-    def find_doubtful_minimum(self, recorded_sequence: int, minimum: int) -> int | None:
-        """Return the last ordered `minimum_label_votes`, if a withdrawal would leave a lower one.
-
-        `minimum` is that of the chain. No `Final` refuses an order that only raises it.
-        """
-        ordered = minimum
-        for sequence, changes in self._list_changes(recorded_sequence):
-            if isinstance(value := changes.get("minimum_label_votes"), int):
-                ordered = value
-                minimum = value if sequence in self.effective_sequences else minimum
-        return ordered if ordered > minimum else None
-
-    def find_refusable_changes(self, recorded_sequence: int) -> SettingChanges:
-        """Return the applied values that the chain lacks, and that share an order with a quorum."""
-        refusable: SettingChanges = {}
-        for sequence, changes in self._list_changes(recorded_sequence):
-            if sequence in self.effective_sequences:
-                refusable = {name: v for name, v in refusable.items() if name not in changes}
-                refusable |= changes if changes.keys() & QUORUM_SETTINGS else {}
-        return {name: value for name, value in refusable.items() if name not in QUORUM_SETTINGS}
-
-    def _list_changes(self, recorded_sequence: int) -> list[tuple[int, SettingChanges]]:
-        orders = sorted((*self.applied_orders, *self.pending_orders), key=lambda o: o.sequence)
-        return [(o.sequence, decode_changes(o)) for o in orders if o.sequence > recorded_sequence]
 
     def find_next_index(self, indices: range, phones: PhoneLedger) -> int:
         """Other keys issue the indices outside `indices`."""

@@ -2,29 +2,26 @@
 
 import time
 from collections.abc import Iterable
-from itertools import groupby
+from functools import reduce
+from itertools import groupby, islice
 from pathlib import Path
 
 from tallynet.client import ApiError, Client
 from tallynet.cluster.decisions import RemovalReader, iterate_decisions
-from tallynet.cluster.key_orders import (
-    WITHDRAWAL_KEY,
-    revoke_enrollment_key,
-    select_next_orders,
-    submit_orders,
-)
-from tallynet.cluster.ledger import QUORUM_SETTINGS, Ledger, read_ledger, write_ledger
+from tallynet.cluster.key_orders import revoke_enrollment_key, select_next_orders, submit_orders
+from tallynet.cluster.ledger import Ledger, read_ledger, write_ledger
 from tallynet.cluster.removals import submit_batch
 from tallynet.cluster.server_lists import read_network_keyring
 from tallynet.cluster.signer import sign_as_operator
 from tallynet.cluster.signing import sign_removals
+from tallynet.cluster.withdrawal import QUORUM_SETTINGS, Withdrawal, plan_withdrawal
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.recovery_order import RecoveryOrder
-from tallynet.protocol.records.settings_history import SettingChanges, build_settings_order
+from tallynet.protocol.records.settings_history import SettingChanges, SettingsHistory
 from tallynet.runtime.api.bodies import PeerStatus, RecoveryRequest
 from tallynet.runtime.directory import read_genesis
 from tallynet.runtime.files import lock_directory
@@ -44,7 +41,7 @@ def recover_network(
     if status.genesis_digest != keyring.genesis_digest.hex():
         raise OperatorError(f"the peer at {client.api_url} belongs to another network")
     removals = [sign_as_operator(directory, Removal(index)) for index in indices]
-    key_orders, height = list_recovery_orders(directory, status), status.undecided_height
+    key_orders, height = list_recovery_orders(directory, client, status), status.undecided_height
     while True:
         order = sign_as_operator(directory, RecoveryOrder(height, status.peer, indices))
         next_orders = select_next_orders(key_orders, client.get_status().key_sequence)
@@ -61,36 +58,37 @@ def recover_network(
             raise OperatorError(f"the recovery has not finished: {error.message}") from error
 
 
-def list_recovery_orders(directory: Path, status: PeerStatus) -> tuple[KeyOrder, ...]:
+def list_recovery_orders(
+    directory: Path, client: Client, status: PeerStatus
+) -> tuple[KeyOrder, ...]:
     first_keyring = Keyring.from_genesis(read_genesis(directory))
-    return _build_recovery_ledger(directory, status).build_keyring(first_keyring).orders
+    return _build_recovery_ledger(directory, client, status).build_keyring(first_keyring).orders
 
 
-def withdraw_doubtful_orders(directory: Path, status: PeerStatus) -> None:
+def withdraw_doubtful_orders(directory: Path, client: Client, status: PeerStatus) -> None:
     """After an adopted proposal, the server list or any later order would take them along."""
     with lock_directory(directory):
-        write_ledger(directory, _build_recovery_ledger(directory, status))
+        write_ledger(directory, _build_recovery_ledger(directory, client, status))
 
 
-def _build_recovery_ledger(directory: Path, status: PeerStatus) -> Ledger:
-    """Return the ledger without its doubtful orders, and with an order that overtakes them all.
+def read_withdrawal(
+    directory: Path, client: Client, status: PeerStatus
+) -> tuple[Ledger, Withdrawal]:
+    """Return the ledger without the orders that are doubtful for the chain of `status`."""
+    ledger, first_keyring = read_ledger(directory), Keyring.from_genesis(read_genesis(directory))
 
-    A running peer or a file can still have one, and its signature stays valid. The last order also
-    keeps the values that the withdrawal, or the refusal of a repeated quorum, must not revert.
-    """
-    ledger = read_ledger(directory)
-    changes = ledger.find_refusable_changes(status.key_sequence)
-    if minimum := ledger.find_doubtful_minimum(status.key_sequence, status.minimum_label_votes):
-        changes["minimum_label_votes"] = minimum
-    doubtful = ledger.withdraw_doubtful_orders(status.key_sequence)
-    sequence = max((order.sequence for order in doubtful), default=0)
-    last_sequence = ledger.build_keyring(Keyring.from_genesis(read_genesis(directory))).sequence
-    if changes:
-        order = build_settings_order(changes, max(sequence, last_sequence + 1))
-    else:
-        order = KeyOrder(sequence, "revoke", WITHDRAWAL_KEY)
-    if order.sequence > last_sequence:
-        ledger.pending_orders.append(sign_as_operator(directory, order))
+    def read_history() -> SettingsHistory:
+        """A peer without a quorum serves its decisions, but neither their end nor its settings."""
+        decisions = islice(iterate_decisions(client, 0), status.undecided_height - 1)
+        return reduce(SettingsHistory.apply_decision, decisions, first_keyring.settings)
+
+    return ledger, plan_withdrawal(ledger, first_keyring, status.key_sequence, read_history)
+
+
+def _build_recovery_ledger(directory: Path, client: Client, status: PeerStatus) -> Ledger:
+    ledger, withdrawal = read_withdrawal(directory, client, status)
+    if withdrawal.last_order is not None:
+        ledger.pending_orders.append(sign_as_operator(directory, withdrawal.last_order))
     return ledger
 
 

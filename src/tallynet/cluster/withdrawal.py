@@ -1,0 +1,88 @@
+"""Which settings orders a recovery withdraws, and which values it keeps in an order of its own."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from tallynet.cluster.key_orders import WITHDRAWAL_KEY
+from tallynet.cluster.ledger import UNCONDITIONAL_SETTINGS, Ledger
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.records.settings_history import (
+    SettingChanges,
+    SettingsHistory,
+    build_settings_order,
+    decode_changes,
+)
+
+QUORUM_SETTINGS = {"quorum_percent", "cohort_minimum_percent"}  # a `Final` checks them on its votes
+_MINIMUM_SETTING = "minimum_label_votes"
+
+
+class Withdrawal(NamedTuple):
+    doubtful_orders: list[KeyOrder]
+    kept_minimum: int | None
+    # Unsigned. It overtakes `doubtful_orders`, of which a running peer or a file can have a copy.
+    last_order: KeyOrder | None
+
+
+class _PlannedOrder(NamedTuple):
+    changes: SettingChanges
+    was_applied: bool  # by a `Final` that the ledger has seen
+    is_submitted: bool  # a `Final` after the recovery judges it
+
+
+def plan_withdrawal(
+    ledger: Ledger,
+    first_keyring: Keyring,
+    recorded_sequence: int,
+    read_history: Callable[[], SettingsHistory],
+) -> Withdrawal:
+    """Remove the doubtful orders from `ledger`. The last two arguments describe the restored chain.
+
+    `read_history` is called only if the chain lacks an order on `minimum_label_votes`.
+    """
+    signed = sorted((*ledger.applied_orders, *ledger.pending_orders), key=lambda o: o.sequence)
+    doubtful = ledger.withdraw_doubtful_orders(recorded_sequence)
+    keyring = ledger.build_keyring(first_keyring)  # it also lacks the overtaken orders
+    orders = []
+    for order in signed:
+        if order.sequence > recorded_sequence:
+            is_submitted = order in keyring.orders
+            was_applied = is_submitted and order.sequence in ledger.effective_sequences
+            orders.append(_PlannedOrder(decode_changes(order), was_applied, is_submitted))
+    changes, minimum = _find_refusable_changes(orders), None
+    if any(_MINIMUM_SETTING in order.changes for order in orders):
+        history = read_history()
+        pending = [
+            _PlannedOrder(order.changes, order.sequence in ledger.effective_sequences, True)
+            for order in history.pending_orders
+        ]
+        first_minimum = history.newest_settings.minimum_label_votes
+        if minimum := _find_kept_minimum(first_minimum, [*pending, *orders]):
+            changes[_MINIMUM_SETTING] = minimum
+    if changes:  # a verdict names only the sequence, so no other settings order may have it
+        return Withdrawal(doubtful, minimum, build_settings_order(changes, signed[-1].sequence + 1))
+    if (sequence := max((order.sequence for order in doubtful), default=0)) > keyring.sequence:
+        return Withdrawal(doubtful, None, KeyOrder(sequence, "revoke", WITHDRAWAL_KEY))
+    return Withdrawal(doubtful, None, None)
+
+
+def _find_refusable_changes(orders: list[_PlannedOrder]) -> SettingChanges:
+    """Return the applied values that a second refusal of their order's quorum would revert."""
+    refusable: SettingChanges = {}
+    for changes in (order.changes for order in orders if order.was_applied):
+        refusable = {name: value for name, value in refusable.items() if name not in changes}
+        refusable |= changes if changes.keys() & QUORUM_SETTINGS else {}
+    return {name: value for name, value in refusable.items() if name not in QUORUM_SETTINGS}
+
+
+def _find_kept_minimum(first_minimum: int, orders: list[_PlannedOrder]) -> int | None:
+    """Return the upper bound of the lost chain's last minimum, if the new chain can get less."""
+    lost_bound = new_bound = first_minimum
+    for changes, was_applied, is_submitted in orders:
+        if isinstance(value := changes.get(_MINIMUM_SETTING), int):
+            lost_bound = value if was_applied else max(lost_bound, value)
+            if is_submitted:  # no `Final` refuses a higher minimum by itself
+                is_refusable = changes.keys() - UNCONDITIONAL_SETTINGS != {_MINIMUM_SETTING}
+                new_bound = min(new_bound, value) if is_refusable else value
+    return lost_bound if lost_bound > new_bound else None
