@@ -1,5 +1,6 @@
 """Orders that `keys submit` or a recovery sends again."""
 
+import contextlib
 import fcntl
 import subprocess
 import sys
@@ -8,6 +9,7 @@ import pytest
 
 from tallynet.client import ApiError, Client
 from tallynet.cluster import key_orders
+from tallynet.cluster.ledger import read_ledger
 from tallynet.runtime.files import lock_directory
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command
 from tests.gateway.processes import create_network
@@ -98,3 +100,28 @@ def test_concurrent_command_does_not_submit_a_refused_order(network, monkeypatch
     assert processes[0].wait(HANG_TIMEOUT_SECONDS) == 0
     changes = [order.changes for order in network.client.get_settings().orders]
     assert changes == [{"retained_round_count": 50}]
+
+
+def test_server_list_of_a_refused_order_is_never_in_an_unlocked_ledger(start_network, monkeypatch):
+    """retest7-3. A concurrent command would submit it."""
+    network, pending_orders = start_network(1, 1, minimum_label_votes=3), []
+
+    @contextlib.contextmanager
+    def record_pending_orders(directory):
+        pending_orders.extend(read_ledger(directory).pending_orders)
+        with lock_directory(directory):
+            yield
+
+    def refuse_orders(_, orders):
+        assert [order.action for order in orders] == ["publish", "configure"]
+        raise ApiError(422, "invalid_order", "the order is invalid")
+
+    monkeypatch.setattr("tallynet.cluster.signer.lock_directory", record_pending_orders)
+    monkeypatch.setattr(Client, "submit_key_orders", refuse_orders)
+    arguments = ("settings", "set", network.directory, network.peer_path, "--minimum-label-votes=2")
+    known_orders = read_ledger(network.directory).pending_orders
+
+    assert "nothing changes" in run_command(*arguments, exit_code=1)
+
+    pending_orders += read_ledger(network.directory).pending_orders
+    assert [order for order in pending_orders if order not in known_orders] == []

@@ -3,6 +3,7 @@
 import hashlib
 import time
 from collections.abc import Collection, Sequence
+from contextlib import nullcontext
 from functools import reduce
 from pathlib import Path
 
@@ -65,14 +66,16 @@ def sign_server_list(
     first_replaced_round: int = 0,
     next_settings: Settings | None = None,
     ballot_heights: Collection[int] = (),
+    signer: Signer | None = None,
 ) -> list[KeyOrder]:
     """Return the key orders to submit; the last has the new list. Removed peers leave the list.
 
     `tls_root` is empty for the platform's authorities, and None to keep the present one. The list
     holds under the present settings, under each order yet to apply, and under `next_settings`.
-    It announces each recovery that no list has; see `summarize_chain`.
+    It announces each recovery that no list has; see `summarize_chain`. A caller that has the lock
+    of `directory` passes its `signer`.
     """
-    with open_signer(directory, client) as signer:
+    with nullcontext(signer) if signer else open_signer(directory, client) as signer:
         lists = signer.keyring.server_lists
         previous = lists[-1].content if lists else None
         authority = load_authority(directory, signer.keyring)

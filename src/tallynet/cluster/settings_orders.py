@@ -1,5 +1,6 @@
 """The operator's changes to the settings of a running network."""
 
+from dataclasses import replace
 from pathlib import Path
 
 from tallynet.client import ApiError, Client
@@ -27,8 +28,9 @@ def order_settings(
     directory: Path, client: Client, changes: SettingChanges, timeout_seconds: float
 ) -> RecordedOrder:
     """Return once a decision has recorded the order. A later `Final` applies or refuses it."""
-    list_order = _sign_needed_list(directory, client, changes)
     with open_signer(directory, client) as signer:
+        if list_order := _sign_needed_list(directory, client, signer, changes):
+            signer = replace(signer, keyring=signer.keyring.apply_orders([list_order]))
         order = _find_unrecorded_order(signer, changes)
         orders = list(signer.keyring.orders)
         is_retry, refusal = order is not None, None
@@ -79,12 +81,13 @@ def _find_unrecorded_order(signer: Signer, changes: SettingChanges) -> KeyOrder 
     return order if order and is_unrecorded and decode_changes(order) == changes else None
 
 
-def _sign_needed_list(directory: Path, client: Client, changes: SettingChanges) -> KeyOrder | None:
+def _sign_needed_list(
+    directory: Path, client: Client, signer: Signer, changes: SettingChanges
+) -> KeyOrder | None:
     """The phones' server list has two of the settings, and must precede an order to lower one."""
     if not {"minimum_label_votes", "quorum_percent"} & changes.keys():
         return None
-    with open_signer(directory, client) as signer:
-        keyring = read_network_keyring(signer.genesis, client)
+    keyring = read_network_keyring(signer.genesis, client)
     *_, old = planned = list(keyring.settings.iterate_planned_settings())
     try:
         new = apply_changes(old, changes)
@@ -98,4 +101,4 @@ def _sign_needed_list(directory: Path, client: Client, changes: SettingChanges) 
     )
     if not (is_lowered and keyring.server_lists):
         return None
-    return sign_server_list(directory, client, next_settings=new)[-1]
+    return sign_server_list(directory, client, next_settings=new, signer=signer)[-1]
