@@ -732,6 +732,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [recovery-43: a recovery did not name a task file that no backup has](bugs/recovery-43-missing-task-file-is-not-named.md)
 - [recovery-44: no server list followed a killed recovery whose server had restarted](bugs/recovery-44-restart-forgets-an-adopted-ballot.md)
 - [recovery-45: after an adopted proposal, a withdrawn settings order applied](bugs/recovery-45-adopted-proposal-lacks-the-withdrawal.md)
+- [recovery-46: the recovered round had a target that the operator had lowered again](bugs/recovery-46-recovered-round-waits-for-an-undone-target.md)
 - [reports-1: an accepted URL disconnected phones](bugs/reports-1-url-published-as-typed.md)
 - [reports-2: an enrollment key installed an obsolete server list](bugs/reports-2-enrollment-key-obsolete-list.md)
 - [reports-3: `gateway publish --add` could stop all receipts](bugs/reports-3-list-without-a-running-quorum.md)
@@ -794,6 +795,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [retest6-2: the replacement of a lost disk waited for a status that only it could clear](bugs/retest6-2-lost-disk-waits-for-a-null-status.md)
 - [retest7-1: a second recovery applied the settings of a withdrawn order](bugs/retest7-1-second-recovery-applies-a-withdrawn-order.md)
 - [retest7-2: a recovery lowered the minimum of votes to that of a refused order](bugs/retest7-2-refused-order-lowers-the-minimum.md)
+- [retest7-3: a concurrent command published the server list of a refused order](bugs/retest7-3-concurrent-command-submits-a-refused-list.md)
 - [retest8-1 and retest8-2: faults of the copy of a phone's state](bugs/retest8-1-faults-of-the-copy-of-a-state.md)
 - [retest-1: an acknowledged vector got `already_voted` after a lost disk](bugs/retest-1-acknowledged-vector-gets-already-voted.md)
 - [retest-2: a needless recovery still deleted an applied order from the ledger](bugs/retest-2-needless-recovery-changes-the-ledger.md)

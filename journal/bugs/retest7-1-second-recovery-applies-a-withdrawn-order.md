@@ -5,4 +5,4 @@
 - **Cause:** The order that kept the minimum had the withdrawn order's sequence, and the ledger stores verdicts by sequence. As in [retest7-2](retest7-2-refused-order-lowers-the-minimum.md), the recovery took the ledger's orders above the chain's sequence for the orders that the new chain would get. The ledger also has overtaken ones, and the chain has pending ones.
 - **Fix:** One function, `plan_withdrawal`, starts from the orders that the next `Final` will judge. It repeats values only of an order that the recovery submits. Its own settings order has a sequence above every one of the ledger.
 - **Rejected:** A sequence from the clock. The command builds the order more than once, and the copies must be equal.
-- **Test:** `test_second_recovery_repeats_no_value_of_a_withdrawn_order` in `tests/operations/test_recovered_settings.py`. `tests/cluster/test_withdrawal.py` checks 78,840 modelled recoveries: each pair of orders in each state, each backup, and one or two recoveries. All of its 18 cases fail with the old functions.
+- **Test:** `test_second_recovery_repeats_no_value_of_a_withdrawn_order` in `tests/operations/test_recovered_settings.py`. `tests/cluster/test_withdrawal.py` checks 78,840 modelled recoveries: each pair of orders in each state, each backup, and one or two recoveries. All 18 cases of that table fail with the old functions.

@@ -174,9 +174,10 @@ and `test_fast_rounds_leave_no_round_missing`, whose case with cells of 4 no lon
 | `test_seed_violates_nothing_at_the_oldest_cluster_version` | Seed 12 is a strict expected failure ([hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md)). Its limit is the same. |
 | `test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it` | Its reports are marked as corrupt ([vote-19](../bugs/vote-19-absent-vote-given-up-as-corrupt.md)). The cases and results are the same, and a new test has the absent votes. |
 
-## Deleted files
+## Deleted files, and the ledger
 
 | check | change |
 | --- | --- |
 | `test_running_peer_notices_that_its_directories_are_gone` | Its `rmtree` raced with the rename of the commit marker, so the peer is stopped during each deletion. It can then notice the deletion before the vote, so the vote uses a connection from before it. The assertions are the same. |
 | `test_backup_fails_if_blob_files_were_deleted`, `test_backup_expects_no_blob_that_the_peer_has_deleted` | They commit in format 8, which [the blob count needs](../bugs/upgrade-40-two-stored-forms-lack-their-version.md). The assertions are the same. |
+| `test_ledger_of_release_0_3_0_learns_the_verdicts_that_it_has_skipped` | A second reader found that the case with a refresh passed without one, since a retention alone is now kept. Its order also has a quorum. |

@@ -155,3 +155,18 @@ def test_refused_order_does_not_lower_a_minimum_that_is_pending_in_the_backup(st
 
     run_round_without_last_server(network, 1)
     assert network.client.get_settings().settings.minimum_label_votes == 3
+
+
+def test_recovered_round_does_not_wait_for_a_target_that_was_lowered_again(start_network):
+    """recovery-46. The ledger has seen only the first order applied."""
+    network = start_network(1)
+    network.back_up_servers("backup")
+    for round_number, percent in ((1, 100), (2, 70)):
+        change_settings(network, f"--target-participation-percent={percent}")
+        network.run_round(round_number, 1)
+    network.restore_servers("backup")
+
+    output = network.run_recovery(0)
+
+    assert network.client.get_settings().settings.target_participation_percent == 70
+    assert "It keeps target_participation_percent = 70." in output and "withdraws" not in output

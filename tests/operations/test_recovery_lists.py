@@ -250,10 +250,11 @@ def test_recovery_repeats_only_a_settings_order_that_was_seen_applied(start_netw
 def test_ledger_of_release_0_3_0_learns_the_verdicts_that_it_has_skipped(
     start_network, is_refreshed
 ):
-    """upgrade-33."""
+    """upgrade-33. Only the refresh can keep an order with a quorum."""
     network = start_network(1)
     network.back_up_servers("backup")
-    run_command("settings", "set", network.directory, network.peer_path, "--retained-rounds=1")
+    options = ["--retained-rounds=1", *["--quorum-percent=100"] * is_refreshed]
+    run_command("settings", "set", network.directory, network.peer_path, *options)
     network.run_round(1, 1)
     run_command("keys", "list", network.directory)
     ledger = json.loads((path := network.directory / "ledger.json").read_text())
@@ -267,7 +268,8 @@ def test_ledger_of_release_0_3_0_learns_the_verdicts_that_it_has_skipped(
     output = network.run_recovery(0)
 
     assert "withdraws" not in output
-    assert len(network.client.get_settings().orders) == 1
+    orders = network.client.get_settings().orders  # the retention is repeated without its quorum
+    assert [len(order.changes) for order in orders] == ([2, 1] if is_refreshed else [1])
 
 
 def test_network_without_phones_outlives_its_listed_servers(start_network, tmp_path):

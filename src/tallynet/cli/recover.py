@@ -38,7 +38,7 @@ from tallynet.formatting import format_peers
 from tallynet.protocol.interface import Status
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
-from tallynet.protocol.records.settings_history import decode_changes
+from tallynet.protocol.records.settings_history import SettingChanges, decode_changes
 from tallynet.runtime.directory import read_genesis
 
 
@@ -76,7 +76,7 @@ def recover_without_quorum(
     first_status = client.get_status()
     last_round = first_status.last_final_round
     # Before a signature merges the chain into the ledger.
-    ledger, (doubtful, minimum, _) = read_withdrawal(directory, client, first_status)
+    ledger, (doubtful, kept, _) = read_withdrawal(directory, client, first_status)
     if after_round != last_round:
         open_round = last_round + (2 if first_status.unconfirmed_decision_count else 1)
         removal = " The lost peers are removed, and must never run again." if lost_peers else ""
@@ -89,7 +89,7 @@ def recover_without_quorum(
             "and tallies that no remaining peer has. It applies the key orders of the ledger, and "
             "repeats the removals that the ledger has seen in a decision; other changes of keys "
             f"and members that no remaining peer has are reverted.{removal}"
-            f"{_describe_doubtful_orders(doubtful, minimum)} To accept that, add --after-round "
+            f"{_describe_doubtful_orders(doubtful, kept)} To accept that, add --after-round "
             f"{last_round}"
         )
     ended_heights = recover_network(directory, client, lost_peers, timeout)
@@ -112,7 +112,7 @@ def recover_without_quorum(
         _submit_withdrawal(client, withdrawal, sequence, timeout)
     with _collect_error(errors):
         if sequence:
-            _report_withdrawal(directory, client, doubtful, minimum)
+            _report_withdrawal(directory, client, doubtful, kept)
         if heights:
             _report_repeated_settings(client, ledger)
     with _collect_error(errors):
@@ -193,13 +193,16 @@ def _describe_order(order: KeyOrder) -> str:
     return f"{order.action} {format_key_id(order.public_key)}"
 
 
-def _describe_doubtful_orders(orders: list[KeyOrder], minimum: int | None) -> str:
-    kept = {"minimum_label_votes": minimum}
-    changes = "; ".join(format_changes(c) for c in map(decode_changes, orders) if c != kept)
+def _describe_doubtful_orders(orders: list[KeyOrder], kept: SettingChanges) -> str:
+    changes = "; ".join(map(_describe_order, _omit_kept_orders(orders, kept)))
     return (
         " The recovery withdraws the settings orders that the chain lacks and the ledger has not "
         f"seen applied, so give them again if you need them: {changes}."
-    ) * bool(changes) + f" It keeps minimum_label_votes = {minimum}." * bool(minimum)
+    ) * bool(changes) + f" It keeps {format_changes(kept)}." * bool(kept)
+
+
+def _omit_kept_orders(orders: list[KeyOrder], kept: SettingChanges) -> list[KeyOrder]:
+    return [order for order in orders if not decode_changes(order).items() <= kept.items()]
 
 
 def _prepare_withdrawal(directory: Path, client: Client, sequence: int) -> tuple[KeyOrder, ...]:
@@ -229,18 +232,18 @@ def _submit_withdrawal(
 
 
 def _report_withdrawal(
-    directory: Path, client: Client, orders: list[KeyOrder], minimum: int | None
+    directory: Path, client: Client, orders: list[KeyOrder], kept: SettingChanges
 ) -> None:
     """A decision can have recorded a peer's copy of one of `orders` before the withdrawal."""
     keyring = read_network_keyring(read_genesis(directory), client)
     recorded = [order for order in orders if order in keyring.orders]
-    if accepted := [o for o in recorded if decode_changes(o) != {"minimum_label_votes": minimum}]:
+    if accepted := _omit_kept_orders(recorded, kept):
         click.echo(
             "Warning: the peers had already accepted these settings, so they are not withdrawn: "
             f"{'; '.join(map(_describe_order, accepted))}. `tallynet settings set` undoes them.",
             err=True,
         )
-    if text := _describe_doubtful_orders([o for o in orders if o not in recorded], minimum):
+    if text := _describe_doubtful_orders([o for o in orders if o not in recorded], kept):
         click.echo(f"Warning:{text}", err=True)
 
 

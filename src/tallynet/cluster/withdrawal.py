@@ -16,11 +16,17 @@ from tallynet.protocol.records.settings_history import (
 
 QUORUM_SETTINGS = {"quorum_percent", "cohort_minimum_percent"}  # a `Final` checks them on its votes
 _MINIMUM_SETTING = "minimum_label_votes"
+# A pending value of these applies to the recovery's round at once, and no later order can undo it.
+_DURATION_SETTINGS = {
+    "straggler_timeout_seconds",
+    "target_participation_percent",
+    "target_timeout_seconds",
+}
 
 
 class Withdrawal(NamedTuple):
     doubtful_orders: list[KeyOrder]
-    kept_minimum: int | None
+    kept_changes: SettingChanges
     # Unsigned. It overtakes `doubtful_orders`, of which a running peer or a file can have a copy.
     last_order: KeyOrder | None
 
@@ -29,6 +35,12 @@ class _PlannedOrder(NamedTuple):
     changes: SettingChanges
     was_applied: bool  # by a `Final` that the ledger has seen
     is_submitted: bool  # a `Final` after the recovery judges it
+    is_overtaken: bool = False  # by an order that the ledger has seen in a decision
+
+    @property
+    def is_refusable(self) -> bool:
+        """No `Final` refuses a higher minimum by itself."""
+        return not self.changes.keys() <= {*UNCONDITIONAL_SETTINGS, _MINIMUM_SETTING}
 
 
 def plan_withdrawal(
@@ -39,32 +51,38 @@ def plan_withdrawal(
 ) -> Withdrawal:
     """Remove the doubtful orders from `ledger`. The last two arguments describe the restored chain.
 
-    `read_history` is called only if the chain lacks an order on `minimum_label_votes`.
+    `read_history` is called only if the chain lacks an order with a value that can be kept.
     """
     signed = sorted((*ledger.applied_orders, *ledger.pending_orders), key=lambda o: o.sequence)
+    valid_orders = ledger.build_keyring(first_keyring).orders
     doubtful = ledger.withdraw_doubtful_orders(recorded_sequence)
-    keyring = ledger.build_keyring(first_keyring)  # it also lacks the overtaken orders
+    keyring = ledger.build_keyring(first_keyring)
     orders = []
     for order in signed:
         if order.sequence > recorded_sequence:
             is_submitted = order in keyring.orders
             was_applied = is_submitted and order.sequence in ledger.effective_sequences
-            orders.append(_PlannedOrder(decode_changes(order), was_applied, is_submitted))
-    changes, minimum = _find_refusable_changes(orders), None
-    if any(_MINIMUM_SETTING in order.changes for order in orders):
+            is_overtaken = order not in valid_orders
+            orders.append(
+                _PlannedOrder(decode_changes(order), was_applied, is_submitted, is_overtaken)
+            )
+    kept: SettingChanges = {}
+    if any(order.changes.keys() & {*_DURATION_SETTINGS, _MINIMUM_SETTING} for order in orders):
         history = read_history()
         pending = [
             _PlannedOrder(order.changes, order.sequence in ledger.effective_sequences, True)
             for order in history.pending_orders
         ]
+        kept = _find_kept_durations([*pending, *orders])
         first_minimum = history.newest_settings.minimum_label_votes
         if minimum := _find_kept_minimum(first_minimum, [*pending, *orders]):
-            changes[_MINIMUM_SETTING] = minimum
-    if changes:  # a verdict names only the sequence, so no other settings order may have it
-        return Withdrawal(doubtful, minimum, build_settings_order(changes, signed[-1].sequence + 1))
+            kept[_MINIMUM_SETTING] = minimum
+    if changes := _find_refusable_changes(orders) | kept:
+        # A verdict names only the sequence, so no other settings order may have it.
+        return Withdrawal(doubtful, kept, build_settings_order(changes, signed[-1].sequence + 1))
     if (sequence := max((order.sequence for order in doubtful), default=0)) > keyring.sequence:
-        return Withdrawal(doubtful, None, KeyOrder(sequence, "revoke", WITHDRAWAL_KEY))
-    return Withdrawal(doubtful, None, None)
+        return Withdrawal(doubtful, kept, KeyOrder(sequence, "revoke", WITHDRAWAL_KEY))
+    return Withdrawal(doubtful, kept, None)
 
 
 def _find_refusable_changes(orders: list[_PlannedOrder]) -> SettingChanges:
@@ -76,13 +94,27 @@ def _find_refusable_changes(orders: list[_PlannedOrder]) -> SettingChanges:
     return {name: value for name, value in refusable.items() if name not in QUORUM_SETTINGS}
 
 
+def _find_kept_durations(orders: list[_PlannedOrder]) -> SettingChanges:
+    """Return the values of withdrawn orders that replace those of submitted ones."""
+    kept: SettingChanges = {}
+    submitted_names: set[str] = set()
+    for order in orders:
+        if order.is_submitted:
+            submitted_names |= order.changes.keys() & _DURATION_SETTINGS
+            kept = {name: value for name, value in kept.items() if name not in order.changes}
+        elif not (order.is_refusable or order.is_overtaken):
+            kept |= {
+                name: value for name, value in order.changes.items() if name in submitted_names
+            }
+    return kept
+
+
 def _find_kept_minimum(first_minimum: int, orders: list[_PlannedOrder]) -> int | None:
     """Return the upper bound of the lost chain's last minimum, if the new chain can get less."""
     lost_bound = new_bound = first_minimum
-    for changes, was_applied, is_submitted in orders:
-        if isinstance(value := changes.get(_MINIMUM_SETTING), int):
-            lost_bound = value if was_applied else max(lost_bound, value)
-            if is_submitted:  # no `Final` refuses a higher minimum by itself
-                is_refusable = changes.keys() - UNCONDITIONAL_SETTINGS != {_MINIMUM_SETTING}
-                new_bound = min(new_bound, value) if is_refusable else value
+    for order in orders:
+        if isinstance(value := order.changes.get(_MINIMUM_SETTING), int):
+            lost_bound = value if order.was_applied else max(lost_bound, value)
+            if order.is_submitted:
+                new_bound = min(new_bound, value) if order.is_refusable else value
     return lost_bound if lost_bound > new_bound else None
