@@ -21,7 +21,7 @@ These errors were written for an operator who restores or deletes the file. A us
 
 A phone with a new state does not know its vote. The servers count only the first, but a second vector would reveal more of its text, and replace the first after an abort. So until its next receipt, a visit asks by a presence whether the open attempt has its vote, and then computes none. Two other designs were dropped. Skipping the open round could stall a small network that needs this phone. An empty first part gets a receipt only once a decision lists the vote. The report is unsigned and may miss a vote in flight, and then the old rule holds: the second vector gets the first one's receipt.
 
-A damaged `genesis.msgpack` at first stayed open: no route of a gateway serves it, and the phone has no digest of it. A visit needs only its digest and its settings, so the state now stores those with the first receipt, and later visits do not read the file. The receipt keeps a damaged value from being stored for good, as a ticket was in retest-31. A whole copy was rejected, since the genesis grows with the roster. Before its first receipt, a phone has no second source, and `peer run` needs the whole file, as on any peer. The tests are `test_learning_visit_votes_with_a_damaged_file_of_a_peer` and the one after it. A damaged key, or the file of `--task`, is an error that names the file.
+A damaged `genesis.msgpack` at first stayed open: no route of a gateway serves it, and the phone has no digest of it. A visit needs only its digest and its settings, so the state now stores those with the first receipt, and later visits do not read the file. The receipt keeps a damaged value from being stored for good, as a ticket was in retest-31. A whole copy was rejected, since the genesis grows with the roster. Before its first receipt, a phone has no second source, and `peer run` needs the whole file, as on any peer. That stays open, and `tests/clients/test_damaged_genesis.py` is expected to fail. The tests are `test_learning_visit_votes_with_a_damaged_file_of_a_peer` and the one after it. A damaged key, or the file of `--task`, is an error that names the file.
 
 ## Test
 

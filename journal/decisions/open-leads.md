@@ -34,6 +34,7 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Simulator seeds 179, 1011 and 2125 | Each failed on some commit of the round, and passes on `30a4dc01`. 179 and 2125 lacked confirmations; 1011 exceeded its budget of aborts and checkpoints, as [hang-613](../bugs/hang-613-checkpoint-undoes-the-exclusions.md) does. |
 | A voter's first two delegates both have partial links. | It follows only two notices, and the second can be too late for a short straggler timeout; see [vote-178](../bugs/vote-178-delegate-misses-holders.md). |
 | No candidate for the proposer both misses all earlier ones and reaches a quorum. | An idle network would record no sum until a vote or a heal; see [hang-1001](../bugs/hang-1001-blocked-proposer-records-no-sum.md). No run had such links. |
+| A proposer whose clock is ahead inflates a checkpoint's `quorum_age_ms`. | Its successor began the straggler timer during the wait for the target, on real processes. The next checkpoint reset that timer, so no vote was lost. |
 | Two soaks of 30 peers during the speed work | In one, three removals took minutes, and failed `membership_change_missing`. In the other, rounds with wrong rates took 60 to 74 s. Neither was compared with 0.3.0. |
 | Simulator seed 7300092 | It exceeded its budget of aborts under partial links on a developer's tree, and passed before and after. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
