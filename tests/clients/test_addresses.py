@@ -145,6 +145,7 @@ def test_phone_that_has_lost_its_state_finds_the_newest_addresses(network, phone
     network.lists += later_lists
     network.server_list = replace(network.server_list, tls_root=working_root)
     phone.state_path.unlink()
+    phone.state_copy_path.unlink()
 
     assert phone.run_visit(timeout=30) == ["NOT_VOTED"]
 

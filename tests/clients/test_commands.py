@@ -1,5 +1,6 @@
 """`tallynet visit` and `tallynet learn visit`."""
 
+import contextlib
 import shlex
 import zipfile
 
@@ -17,6 +18,8 @@ from tallynet.learning.keyboard.learner import Keyboard
 from tallynet.learning.text_task import read_text_task
 from tallynet.learning.visiting_learner import VisitingLearner
 from tallynet.phone import Application, FinalLabels, Outcome, Phone
+from tallynet.phone.directory import PhoneDirectory
+from tallynet.phone.hosts import BlockingHost
 from tallynet.phone.label_archive import LabelArchive
 from tallynet.voter_protocol.statements import Task
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, generate_vote, run_command, wait_until
@@ -114,6 +117,17 @@ def test_learning_visit_votes_with_a_damaged_genesis_that_decodes(text_network, 
     assert "acknowledged" in run_learning_visit(text_network, 3)
 
 
+def test_phone_without_a_ticket_enrolls_again_with_a_damaged_genesis(text_network):
+    """retest8-7. A visit calls `register_signing_key` when the phone has expired."""
+    text_network.start_servers(text_network.servers)
+    ((directory := text_network.get_path(3)) / "ticket.bin").unlink()
+    wait_until(lambda: "acknowledged" in run_learning_visit(text_network, 3))
+    (path := directory / "genesis.msgpack").write_bytes(path.read_bytes()[:-9])
+
+    with contextlib.closing(BlockingHost(PhoneDirectory(directory))) as host:
+        host.run_coroutine(host.register_signing_key())
+
+
 def test_learning_visit_keeps_a_file_that_is_no_checkpoint(text_network, tmp_path):
     np.savez(path := tmp_path / "3.npz", values=np.arange(3))
     content = path.read_bytes()
@@ -143,6 +157,19 @@ def test_checkpoint_is_moved_after_damage_to_either_end(text_network, tmp_path):
         path.write_bytes(damaged)
         move_damaged_checkpoint(path)
         assert not path.exists()
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_checkpoint_with_hidden_members_or_no_content_is_moved(text_network, tmp_path, is_empty):
+    """retest8-6."""
+    run_learning_visit(text_network, 3, "--deadline", 0.1, exit_code=1)
+    content = bytearray((path := tmp_path / "3.npz").read_bytes())
+    content[content.index(b"PK\1\2") + 33] ^= 64  # the first member's comment length
+    path.write_bytes(b"" if is_empty else content)
+
+    move_damaged_checkpoint(path)
+
+    assert not path.exists()
 
 
 def test_visit_names_the_labels_that_it_stores_once(tmp_path):

@@ -142,6 +142,43 @@ def test_round_that_only_one_server_reports_as_lost_is_fetched(network, learner,
     assert np.array_equal(archive.read_labels(2).labels, network.labels[2].vector)
 
 
+def test_silent_server_is_asked_once_for_all_lost_rounds(network, learner):
+    """retest8-4. The successor of the visit's server fails, as a paused one does at a timeout."""
+    phone, archive = learner
+    for round_number in (1, 2, 3):
+        archive.get_path(round_number).unlink()
+    network.requests.clear()
+
+    def is_silent(request):
+        return request.server == (network.requests[0].server + 1) % len(network.server_list.servers)
+
+    def refuse_request(request, _):
+        return build_error(*((504, "timeout") if is_silent(request) else (410, "labels_lost")))
+
+    network.intercept_answers("state", lambda _, build_answer: build_answer())
+    network.intercept_answers("state", refuse_request, count=9)
+
+    phone.run_visit(archive)
+
+    assert [is_silent(request) for request in network.requests[1:]] == [False, True] + [False] * 5
+
+
+def test_lost_round_is_not_requested_again_after_a_rate_limit(network, learner):
+    """retest8-4."""
+    phone, archive = learner
+    for round_number in (1, 2):
+        archive.get_path(round_number).unlink()
+    network.requests.clear()
+    network.intercept_answers("state", lambda _, build_answer: build_answer())
+    network.intercept_answers("state", lambda *_: build_error(410, "labels_lost"), count=2)
+    network.intercept_answers("state", lambda *_: build_error(429, "rate_limited"))
+
+    phone.run_visit(archive)
+
+    assert [request.query["after"] for request in network.requests] == list("300131")
+    assert archive.read_labels(2) is not None
+
+
 def test_download_of_an_old_round_is_resumed(network, learner):
     """clients-6."""
     phone, archive = learner

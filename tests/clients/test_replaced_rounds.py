@@ -193,6 +193,7 @@ def test_label_archive_that_outlives_the_state_is_compared_too(network, python_p
     decide_rounds(network, [1, 2])
     phone.run_visit(archive)
     python_phone.state_path.unlink()
+    python_phone.state_copy_path.unlink()
     decide_rounds(network, range(2, 7), seed=20)
 
     with pytest.raises(RefusedError, match="another result of round 2; the operator must"):
@@ -292,6 +293,7 @@ def test_label_archive_that_is_ahead_of_the_servers_stops_a_new_state(network, p
     decide_rounds(network, range(1, 6))
     phone.run_visit(archive)
     python_phone.state_path.unlink()
+    python_phone.state_copy_path.unlink()
     decide_rounds(network, [2, 3], seed=20)
 
     report = phone.run_visit(archive, timeout=3, backlog=1)

@@ -68,10 +68,25 @@ def flip_bit(path, offset):
     return content
 
 
-def test_phone_replaces_a_damaged_state_and_sends_no_second_vector(network, phone):
+def test_phone_with_a_deleted_state_continues_from_its_copy(network, phone):
+    """retest8-5."""
+    phone.set_vote(1, generate_vector(50))
+    assert phone.run_visit() == ["VOTED"]
+    phone.state_path.unlink()
+    phone.set_vote(1, generate_vector(51))
+    network.requests.clear()
+
+    assert [phone.run_visit(), phone.run_visit()] == [["NOT_VOTED"]] * 2
+    assert not network.list_requests("vote")
+
+
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_phone_replaces_a_damaged_state_and_sends_no_second_vector(network, phone, has_copy):
     """devices-5."""
     phone.set_vote(1, generate_vector(50))
     assert phone.run_visit() == ["VOTED"]
+    if not has_copy:
+        phone.state_copy_path.unlink()
     damaged = flip_bit(phone.state_path, 72)
     if isinstance(phone, JavaPhone):
         (phone.directory / "ticket.bin").unlink()  # it stands for the application's backend

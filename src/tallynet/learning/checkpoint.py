@@ -4,6 +4,7 @@ import contextlib
 import io
 import logging
 import re
+import struct
 import threading
 import zipfile
 from collections.abc import Iterator
@@ -22,6 +23,7 @@ _STATE_PREFIX = "state."
 # Either end identifies a damaged checkpoint: the first ZIP member's name, or the header's JSON.
 _FIRST_MEMBER_PATTERN = re.compile(rb"PK.{28}(state\.[^\0]+|header)\.npy", re.DOTALL)
 _HEADER_START = b'{"learner_type":'
+_END_RECORD = struct.Struct("<4s6xH10x")  # of a ZIP archive: its signature and its member count
 _FORMAT_VERSION: Final = 4
 _logger = logging.getLogger(__name__)
 _held_locks: set[tuple[int, Path]] = set()  # thread identifier and lock file
@@ -119,27 +121,32 @@ def apply_state(path: Path, learner: Stateful, state: State) -> None:
 
 
 def move_damaged_checkpoint(path: Path) -> None:
-    """Rename a checkpoint that fails its checksums, but no other file. It needs the lock."""
+    """Rename a checkpoint that is damaged or empty, but no other file. It needs the lock."""
     if not is_existing_path(path):
         return
     content = path.read_bytes()
     try:
-        _verify_archive(io.BytesIO(content))
+        member_count = _verify_archive(io.BytesIO(content))
+        # A damaged length in the ZIP directory hides later members, and `zipfile` accepts that.
+        signature, expected_count = _END_RECORD.unpack(content[-_END_RECORD.size :])
+        if signature == b"PK\5\6" and member_count < expected_count:
+            raise ValueError(f"it lists {member_count} members; expected {expected_count}")
     except MemoryError:
         raise
     except Exception as error:  # see `_read_checkpoint`
         has_header = _HEADER_START in content and zipfile.is_zipfile(io.BytesIO(content))
-        if has_header or _FIRST_MEMBER_PATTERN.match(content):
+        if has_header or _FIRST_MEMBER_PATTERN.match(content) or (not content and path.is_file()):
             path.replace(new_path := path.with_name(f"{path.name}.damaged"))
             message = "%s is damaged (%s), so it is moved to %s, and training restarts from round 1"
             _logger.warning(message, path, error, new_path)
 
 
-def _verify_archive(file: BinaryIO) -> None:
-    """NumPy stops at the size that an array's header states, before any CRC is checked."""
+def _verify_archive(file: BinaryIO) -> int:
+    """Return the member count. NumPy stops at an array's stated size, before any CRC is checked."""
     with zipfile.ZipFile(file) as archive:
         if damaged_name := archive.testzip():
             raise ValueError(f"{damaged_name} does not match its checksum")
+        return len(archive.infolist())
 
 
 def _read_checkpoint(path: Path) -> tuple[CheckpointHeader, State]:

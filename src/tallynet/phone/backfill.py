@@ -5,6 +5,8 @@ Another program may have used the phone's directory: `peer run` skips rounds, an
 """
 
 import contextlib
+from collections import Counter
+from dataclasses import dataclass, field
 
 from tallynet.phone.interface import FinalLabels, LabelStore, logger
 from tallynet.phone.label_archive import DamagedLabelsError
@@ -16,18 +18,31 @@ from tallynet.phone.task_files import TaskDownloads
 from tallynet.tally.vector import Vector
 
 
+@dataclass
+class BackfillHistory:
+    """What one visit keeps across rounds and failovers."""
+
+    lost_rounds: set[tuple[int, int]] = field(default_factory=set)  # generation and round
+    failure_counts: Counter[str] = field(default_factory=Counter)  # by URL
+
+
 async def backfill_rounds(
-    session: Session, url: str, backlog: int | None, downloads: TaskDownloads | None
+    session: Session,
+    url: str,
+    backlog: int | None,
+    downloads: TaskDownloads | None,
+    history: BackfillHistory,
 ) -> None:
     """Without `downloads`, it fetches only labels. The last learned round is never skipped."""
     store, last_round = session.application, session.state.last_final_round
     if not isinstance(store, LabelStore) or (learned := store.get_last_learned_round()) is None:
         return
     # The learner compares the decision of that round, and extends its labels.
-    if 0 < learned <= last_round and await _obtain_labels(session, url, store, learned) is None:
+    is_held = 0 < learned <= last_round
+    if is_held and await _obtain_labels(session, url, store, history, learned) is None:
         result = decode_result(await fetch_old_result(session, url, learned))
         store.accept_lost_round(learned, result.decision_hash.hex())
-    if downloads and 0 < learned <= last_round and not store.has_learned_task():
+    if downloads and is_held and not store.has_learned_task():
         result = decode_result(await fetch_old_result(session, url, learned))
         await downloads.fetch_round_task(session, url, result)
         if not store.has_learned_task():
@@ -40,7 +55,7 @@ async def backfill_rounds(
         task_digests.add(held.statement.task.task_digest)
     for number in range(learned + 1, last_round + 1):
         is_skipped = number <= last_round - (backlog or last_round)
-        labels = await _obtain_labels(session, url, store, number, is_skipped)
+        labels = await _obtain_labels(session, url, store, history, number, is_skipped)
         if is_skipped:
             continue
         if downloads and labels and labels.task_digest and labels.task_digest not in task_digests:
@@ -50,9 +65,16 @@ async def backfill_rounds(
 
 
 async def _obtain_labels(
-    session: Session, url: str, store: LabelStore, round_number: int, is_skipped: bool = False
+    session: Session,
+    url: str,
+    store: LabelStore,
+    history: BackfillHistory,
+    round_number: int,
+    is_skipped: bool = False,
 ) -> FinalLabels | None:
     """With `is_skipped`, it only replaces a damaged file, which would stop the learner."""
+    if (key := (session.state.generation, round_number)) in history.lost_rounds:
+        return None
     damaged_path, previous = None, None
     try:
         if (labels := store.read_labels(round_number)) is not None or is_skipped:
@@ -63,17 +85,18 @@ async def _obtain_labels(
     with contextlib.suppress(DamagedLabelsError):
         previous = store.read_labels(round_number - 1)
     base = None if previous is None else previous.labels
-    if (labels := await _fetch_labels(session, url, round_number, base)) is None:
+    if (labels := await _fetch_labels(session, url, history, round_number, base)) is None:
         logger.warning("round %d counts as a round without labels: they are lost", round_number)
         if damaged_path is not None:
             damaged_path.unlink()
+        history.lost_rounds.add(key)
         return None
     store.accept_labels(labels)
     return labels
 
 
 async def _fetch_labels(
-    session: Session, url: str, round_number: int, base: Vector | None
+    session: Session, url: str, history: BackfillHistory, round_number: int, base: Vector | None
 ) -> FinalLabels | None:
     """Return None after `labels_lost` from two servers, or the only one.
 
@@ -81,7 +104,9 @@ async def _fetch_labels(
     """
     urls, loss_count = session.list_urls(), 0
     index = urls.index(url) if url in urls else 0
-    for next_url in (url, *urls[index + 1 :], *urls[:index]):
+    other_urls, failover = [*urls[index + 1 :], *urls[:index]], session.failover
+    other_urls.sort(key=lambda item: (history.failure_counts[item], item in failover.failures))
+    for next_url in (url, *other_urls):
         try:
             return await fetch_old_labels(session, next_url, round_number, base)
         except ServerError as error:
@@ -90,5 +115,7 @@ async def _fetch_labels(
                 raise
             if loss_count == min(2, len(urls)):
                 return None
+            if error.code != "labels_lost" and not failover.get_retry_delay(next_url):
+                history.failure_counts[next_url] += 1  # each further try may cost a timeout
         session.platform.leave_server(next_url)
     raise ServerError("unavailable", f"only one server has answered for round {round_number}")

@@ -253,14 +253,15 @@ class PhoneDirectory:
 
     def _create_state(self, first_list: ServerList, newest: ServerList | None = None) -> PhoneState:
         state = PhoneState(server_list=first_list, voter=self.index, fetched_list=newest)
-        if is_existing_path(self.state_path):
+        if is_damaged := is_existing_path(self.state_path):
             log_warning("database_damaged", reason=f"{self.state_path} is damaged, and is replaced")
             replace_file(self.state_path.with_suffix(".damaged"), self.state_path.read_bytes())
-            copy, identity = self._find_copy(), (first_list.network_id, self.index)
-            if copy and (copy.server_list.network_id, copy.voter) == identity:
-                state = replace(copy, fetched_list=newest, may_have_voted=True)
-                write_state(self.state_path, state)
-                return state
+        copy, identity = self._find_copy(), (first_list.network_id, self.index)
+        if copy and (copy.server_list.network_id, copy.voter) == identity:
+            state = replace(copy, fetched_list=newest, may_have_voted=True)
+            write_state(self.state_path, state)
+            return state
+        if is_damaged:
             state.may_have_voted = True
             if first_list.lineage is None and first_list.sequence > 2:
                 # It does not name the rounds that its predecessors replace, so follow those.

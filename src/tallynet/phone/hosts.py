@@ -8,7 +8,9 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any, TypeVar
 
+from tallynet.errors import OperatorError
 from tallynet.phone.directory import PhoneDirectory
+from tallynet.phone.interface import logger
 from tallynet.phone.platform import (
     CONNECT_TIMEOUT_SECONDS,
     SOCKET_TIMEOUT_SECONDS,
@@ -55,7 +57,12 @@ class BlockingHost:
         self._transport.leave_server(url)
 
     async def register_signing_key(self) -> None:
-        if (registration := self._directory.registration) is not None and registration.is_due:
+        try:
+            registration = self._directory.registration
+        except OperatorError as error:  # only a phone that has voted starts with a damaged genesis
+            logger.warning("the phone enrolls without sending its signing key again: %s", error)
+            return
+        if registration is not None and registration.is_due:
             with contextlib.suppress(ServerError):
                 await self._call_blocking(partial(registration.send_key, SOCKET_TIMEOUT_SECONDS))
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from http import HTTPStatus
 
 from tallynet.client import InvalidVoteError, convert_vote
-from tallynet.phone.backfill import backfill_rounds
+from tallynet.phone.backfill import BackfillHistory, backfill_rounds
 from tallynet.phone.confirmations import Confirmer
 from tallynet.phone.interface import Application, Outcome, logger
 from tallynet.phone.platform import ServerError
@@ -49,6 +49,7 @@ class Visit:
         self._serves_results = serves_results
         self._confirmer, self._asks_for_votes = Confirmer(session), asks_for_votes
         self._downloads = downloads if session.application.accepts_task_files else None
+        self._backfill_history = BackfillHistory()
 
     async def run_steps(self) -> Outcome:
         self._discard_replaced_rounds()
@@ -132,7 +133,7 @@ class Visit:
         session, state = self._session, self._state
         if self._downloads and not (state.decided_result and state.is_registered):
             await self._downloads.fetch_open_task(session, url, task)
-        await backfill_rounds(session, url, self._backlog, self._downloads)
+        await backfill_rounds(session, url, self._backlog, self._downloads, self._backfill_history)
         return self._has_task(task)
 
     async def _prepare_announced_task(self, url: str) -> None:

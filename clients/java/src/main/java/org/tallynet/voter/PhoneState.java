@@ -115,13 +115,16 @@ final class PhoneState implements Closeable {
         }
     }
 
-    /** A damaged state counts as an old one, or as lost if {@code copy} is null. */
+    /** A damaged or missing state counts as an old one, or as lost if {@code copy} is null. */
     private void readFields(byte[] copy) throws IOException {
         try {
             byte[] content = file.readContent();
             if (content != null) {
                 decodeFields(new RecordReader(content));
                 updateStateCopy(content); // the last process may have been killed before it
+            } else if (copy != null) {
+                decodeFields(new RecordReader(copy));
+                mayHaveVoted = true;
             }
         } catch (DurableFile.DamagedException damage) {
             LOGGER.warning(damage.getMessage() + ", so the phone replaces it");
