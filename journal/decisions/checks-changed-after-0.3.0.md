@@ -160,6 +160,20 @@ These asserted the null status that [keepers-1](../bugs/keepers-1-absent-servers
 | --- | --- |
 | `test_damaged_round_that_the_servers_have_lost_is_skipped` | Two servers answer `labels_lost`, since one no longer suffices ([phones-2](../bugs/phones-2-one-server-declares-labels-lost.md)). The assertion is the same. |
 | `test_phone_with_a_damaged_state_discards_the_rounds_that_its_shipped_list_replaces` | It deletes the [new copy of the state](../bugs/phones-3-repaired-state-forgets-its-chain.md), so that it still covers the repair without one. The assertions are the same. |
+| `test_phone_replaces_a_damaged_state_and_sends_no_second_vector` | It runs with and without the copy. |
+| Three tests that delete a phone's state, in `test_addresses.py` and `test_replaced_rounds.py` | They delete its copy too, which would now [replace it](../bugs/retest8-4-four-faults-of-the-repair-of-phones.md). The assertions are the same. |
+| The Python and Java tests of [retest8-2](../bugs/retest8-1-faults-of-the-copy-of-a-state.md) | They require a copy of under 4 KiB, instead of none. The expected failure of retest8-1 passes, and runs for Java too, in round 2. |
+
+A tester, a model, read the checks up to `3487656e`, and mutated the source:
+
+| check | verdict |
+| --- | --- |
+| The first row | As strict. It fails if three reports are required, and the test after it fails if one suffices. |
+| The second row | As strict without a copy: it fails without `_discard_replaced_rounds`. With a copy, only lists without a lineage are checked, and only from `discard 2` on. |
+| The third row, before its change | Weaker, since it took the copy's path: it passed when Java ignored `ticket_copy`. The case without a copy now fails then. |
+| `test_learning_visit_votes_with_a_damaged_file_of_a_peer` | Stricter: it is no longer an expected failure. |
+| `test_slow_upload.py` | Its expected failure returned with the revert, as at `c9f2268e`. `test_upload_that_is_too_slow_for_the_server_is_cancelled` checks only the socket's timeout. |
+| `keyboard_fleet.py` and `phones.py` | No check has changed. |
 
 ## With the report of small cells
 

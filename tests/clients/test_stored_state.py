@@ -237,18 +237,20 @@ def test_phone_with_a_damaged_state_confirms_no_second_result(network, phone, is
     assert phone.run_visit() == ["violation 2", "FORKED"]
 
 
-def test_copy_of_the_state_is_deleted_from_a_nearly_full_disk(network, tmp_path, monkeypatch):
+def test_copy_of_the_state_has_no_vectors_on_a_nearly_full_disk(network, tmp_path, monkeypatch):
     """retest8-2."""
     network.enroll_phone(phone := PythonPhone(tmp_path / "phone", TASK))
+    network.decide_round(1, is_final=True)
     phone.run_visit()
+    assert phone.state_copy_path.stat().st_size > 30_000
     usage = shutil.disk_usage("/")._replace(free=100_000)
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
 
     phone.run_visit()
-    assert not phone.state_copy_path.exists()
-    network.decide_round(1, is_final=True)
-    assert phone.run_visit() == ["labels 1 7", "NOT_VOTED"]
-    assert not phone.state_copy_path.exists()
+    assert phone.state_copy_path.stat().st_size < 4_096
+    network.decide_round(2, is_final=True)
+    assert phone.run_visit() == ["labels 2 7", "NOT_VOTED"]
+    assert phone.state_copy_path.stat().st_size < 4_096
 
 
 def test_label_archive_keeps_every_round_if_its_configuration_is_damaged(tmp_path):

@@ -21,6 +21,7 @@ from tallynet.phone.registration import REPEAT_INTERVAL_SECONDS, KeyRegistration
 from tallynet.phone.state import (
     DamagedStateError,
     GenesisSummary,
+    HeldResult,
     PhoneState,
     read_state,
     write_state,
@@ -49,7 +50,7 @@ from tallynet.voter_protocol.statements import ServerList, Task, Ticket
 
 # The newest `ServerList`. It supplies fallback addresses to a phone that has lost `state/`.
 ADDRESS_LIST_NAME = "newest_server_list.bin"
-MIN_FREE_BYTES_FOR_COPY = 32 * 2**20
+MIN_FREE_BYTES_FOR_COPY = 32 * 2**20  # with less, the state's copy has no vectors
 MAX_DAMAGED_TICKET_BYTES = 16  # half of a `network_id`
 
 
@@ -70,6 +71,7 @@ class PhoneDirectory:
         self.path, self.state_path = path, path / PHONE_STATE_NAME
         self._copy_path = self.state_path.with_suffix(".copy")
         self._copied_position: tuple[object, ...] | None = None
+        self._has_reduced_copy = False
         self._key = derive_signing_key((path / KEY_NAME).read_bytes())
         self._address_list: ServerList | None = None  # the newest one outside `state/`
         self._generation = 0  # of the state to which the label archive belongs
@@ -153,6 +155,7 @@ class PhoneDirectory:
         self._load_address_list(state, shipped_list)
         self._generation = state.generation
         self._copied_position = _get_position(copy) if (copy := self._find_copy()) else None
+        self._has_reduced_copy = copy is not None and copy == _remove_vectors(copy)
         self._import_archived_result(state)
         self._update_copy(state)  # the last process may have been killed before it
         return Credentials(self._key, encoded_ticket, shipped_list, self.task), state
@@ -182,12 +185,15 @@ class PhoneDirectory:
     def _update_copy(self, state: PhoneState) -> None:
         """The copy must not take the space that the state or the application needs."""
         with contextlib.suppress(OSError):  # an older copy is valid too
-            if shutil.disk_usage(self.state_path.parent).free < MIN_FREE_BYTES_FOR_COPY:
+            is_reduced = shutil.disk_usage(self.state_path.parent).free < MIN_FREE_BYTES_FOR_COPY
+            if is_reduced and not self._has_reduced_copy:
                 self._copied_position = None
-                self._copy_path.unlink()
-            elif (position := _get_position(state)) != self._copied_position:
-                write_state(self._copy_path, state)
-                self._copied_position = position
+                self._copy_path.unlink(missing_ok=True)
+            elif is_reduced and state.has_undelivered_labels and not state.decided_result:
+                return  # a repair from the older copy downloads those labels again
+            if (position := _get_position(state)) != self._copied_position:
+                write_state(self._copy_path, _remove_vectors(state) if is_reduced else state)
+                self._copied_position, self._has_reduced_copy = position, is_reduced
 
     def _find_copy(self) -> PhoneState | None:
         with contextlib.suppress(OSError, OperatorError):  # the next write replaces it
@@ -300,6 +306,21 @@ def _get_position(state: PhoneState) -> tuple[object, ...]:
     """The copy of the state is written when one of these changes: twice in a round."""
     results = [held and held.certificate for held in (state.final_result, state.decided_result)]
     return state.voter, state.server_list, *results, state.contradiction
+
+
+def _remove_vectors(state: PhoneState) -> PhoneState:
+    """Return `state` without labels, votes and downloads. The certificates remain."""
+    final, decided = state.final_result, state.decided_result
+    return replace(
+        state,
+        final_result=final and HeldResult(final.certificate, b""),
+        decided_result=decided and HeldResult(decided.certificate, b""),
+        has_undelivered_labels=False,
+        vote=None,
+        imported_vote=None,
+        download=None,
+        old_downloads={},
+    )
 
 
 def _find_member(directory: Path) -> Member | None:

@@ -48,6 +48,8 @@ final class PhoneState implements Closeable {
     private byte[] copiedTicket;
     /** The result of encodePosition for the copy that replaces a damaged state. */
     private byte[] copiedPosition;
+    /** Whether that copy has no labels, vote or download. */
+    private boolean hasReducedCopy;
 
     ServerList serverList;
     /** It has addresses that worked, until one of the newest list has answered. */
@@ -148,6 +150,7 @@ final class PhoneState implements Closeable {
             copied.decodeFields(new RecordReader(content));
             if (!Arrays.equals(copied.serverList.networkId, serverList.networkId)) return null;
             copiedPosition = copied.encodePosition();
+            hasReducedCopy = Arrays.equals(content, copied.encodeFields(false));
             return content;
         } catch (IOException error) {
             return null; // the next save replaces it
@@ -156,19 +159,22 @@ final class PhoneState implements Closeable {
 
     /** The copy must not take the space that the state or the application needs. */
     private void updateStateCopy(byte[] content) {
-        if (directory.getUsableSpace() < MIN_FREE_BYTES_FOR_COPY) {
+        boolean isReduced = directory.getUsableSpace() < MIN_FREE_BYTES_FOR_COPY;
+        if (isReduced && !hasReducedCopy) {
             copiedPosition = null;
             new File(directory, STATE_COPY_NAME).delete();
-            new File(directory, STATE_COPY_NAME + ".tmp").delete(); // of a failed write
-            return;
+        } else if (isReduced && hasUndeliveredLabels && decidedResult == null) {
+            return; // a repair from the older copy downloads those labels again
         }
         byte[] position = encodePosition();
         if (Arrays.equals(position, copiedPosition)) return;
         try (DurableFile copy = DurableFile.open(directory, STATE_COPY_NAME)) {
-            copy.replaceContent(content);
+            copy.replaceContent(isReduced ? encodeFields(false) : content);
             copiedPosition = position;
+            hasReducedCopy = isReduced;
         } catch (IOException error) { // an older copy is valid too
             LOGGER.warning("cannot write " + STATE_COPY_NAME + ": " + error.getMessage());
+            new File(directory, STATE_COPY_NAME + ".tmp").delete();
         }
     }
 
@@ -337,19 +343,31 @@ final class PhoneState implements Closeable {
 
     /** Returns once the state is fsynced. */
     void save() throws IOException {
+        byte[] content = encodeFields(true);
+        file.replaceContent(content);
+        updateStateCopy(content);
+        writeTicketCopy();
+        writeListCopy();
+    }
+
+    /** Without {@code hasVectors}, it omits the labels, the vote and the download. */
+    private byte[] encodeFields(boolean hasVectors) {
         RecordWriter writer = new RecordWriter().writeInteger(FORMAT_VERSION);
         writer.writeInteger(lastFinalRound);
-        for (boolean flag : new boolean[] {isRegistered, hasUndeliveredLabels, isConfirmed}) {
+        boolean isUndelivered = hasVectors && hasUndeliveredLabels;
+        for (boolean flag : new boolean[] {isRegistered, isUndelivered, isConfirmed}) {
             writer.writeByte(flag ? 1 : 0);
         }
         for (HeldResult held : new HeldResult[] {finalResult, decidedResult}) {
             writeOptional(writer, held == null ? null : held.certificate);
-            writeOptional(writer, held == null ? null : held.payload);
+            writeOptional(writer, held == null ? null : hasVectors ? held.payload : new byte[0]);
         }
-        writeOptional(writer, serverList.statement, ticket, votePayload);
-        writeOptional(writer, voteTask == null ? null : voteTask.encode());
-        writeOptional(writer, receipt, null, null); // release 0.3.0 had its unchecked receipt here
-        writeOptional(writer, downloadDigest, downloadPrefix, contradiction);
+        writeOptional(writer, serverList.statement, ticket);
+        byte[] task = voteTask == null ? null : voteTask.encode();
+        // Release 0.3.0 had its unchecked receipt in the two null fields.
+        byte[][] fields = {votePayload, task, receipt, null, null, downloadDigest, downloadPrefix};
+        writeOptional(writer, hasVectors ? fields : new byte[fields.length][]);
+        writeOptional(writer, contradiction);
         writer.writeByte(violation.size());
         writeOptional(writer, violation.toArray(new byte[0][]));
         writer.writeInteger(hashPrefixes.size());
@@ -364,11 +382,7 @@ final class PhoneState implements Closeable {
             writeOptional(writer, unchecked.receipt, unchecked.result);
         }
         writer.writeByte(mayHaveVoted ? 1 : 0);
-        byte[] content = writer.toBytes();
-        file.replaceContent(content);
-        updateStateCopy(content);
-        writeTicketCopy();
-        writeListCopy();
+        return writer.toBytes();
     }
 
     private void decodeFields(RecordReader reader) throws FormatException {
