@@ -8,6 +8,7 @@
 The gateway stores nothing: a phone repeats its vote until it has a receipt.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -67,6 +68,7 @@ class _PendingVote:
     vote_format: _Format | None = None  # of the last job
     encoded: EncodedVote | None = None  # its result
     delegate: int | None = None  # that of the last upload
+    upload_time: float = math.inf  # of the first one
 
 
 class PhoneVotes:
@@ -81,6 +83,8 @@ class PhoneVotes:
         readiness: TaskReadiness,
         denials: VoteDenials,
     ) -> None:
+        self._clock = environment.clock
+        self._timing = environment.identity.timing
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._incumbents = environment.incumbents
@@ -161,6 +165,7 @@ class PhoneVotes:
             upload = PhoneUpload(epoch.height, voter, vote_id, encoded.slices, fragments)
             self._outbox.send_message(request.delegate, upload)
             pending.delegate = request.delegate
+            pending.upload_time = min(pending.upload_time, self._clock.now)
             # The cell now waits for this vote, and the round can end before its receipt is signed.
             self._readiness.add_voter(voter, pending.statement.ready_file_digest)
 
@@ -240,11 +245,26 @@ class PhoneVotes:
         )
         leaders = cell.list_connected_leaders(epoch.height, self._detector.suspected)
         leader = select_peer(self._incumbents.order_candidates(epoch.height, cell.index, leaders))
-        delegate: int | None = self._index
-        if self._index not in cell.rule.members:
-            delegate = select_peer(filter(epoch.is_server, cell.iterate_holders(vote.voter)))
+        delegate = self._select_delegate(pending, cell)
         if leader is None or delegate is None:
             return
         if pending.pending_request.is_due(leader, (epoch.height, delegate)):
             request = PhoneAdmitRequest(epoch.height, vote.voter, vote.vote_id, delegate)
             self._collector.batcher.send_message(leader, request)
+
+    def _select_delegate(self, pending: _PendingVote, cell: Cell) -> int | None:
+        """A delegate that this peer reaches may miss other holders, so an overdue vote leaves it.
+
+        The second delegate depends on the gateway, since a phone repeats its vote at another one.
+        """
+        if self._index in cell.rule.members:
+            return self._index
+        voter, is_server = pending.statement.voter, self._history.epoch.is_server
+        first = self._detector.select_peer(filter(is_server, cell.iterate_holders(voter)))
+        timeout = self._timing.ping_interval_seconds + self._timing.ping_timeout_seconds
+        timeout += self._detector.delays.find_max_delay(cell.holders)
+        if self._clock.now < pending.upload_time + timeout:
+            return first
+        holders = filter(is_server, cell.iterate_holders(voter + self._index))
+        second = self._detector.select_peer(holder for holder in holders if holder != first)
+        return first if second is None else second

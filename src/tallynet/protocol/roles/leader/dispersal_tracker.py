@@ -32,6 +32,7 @@ class _Receipts(Struct, gc=False):  # there is one for each vote of the height
     # One more fragment for each holder, so that losing a holder loses at most two that count.
     extra_indices: dict[int, int] = field(default_factory=dict)
     progress_time: float = 0.0
+    upload_deadline: float = -math.inf  # for a phone's vote to reach a delegate after the first
     stall_count: int = 0
     is_hedged: bool = False
     requested_bitmap: int = 0  # of the fragments that `request_returned_fragments` has asked for
@@ -82,7 +83,10 @@ class DispersalTracker:
         self._placements: FragmentHolders = dict(enumerate(cell.holders))
 
     def add_announcement(self, voter: int, vote_id: VoteId, announcer: int) -> None:
-        if self.announced.get(voter) != (vote_id, announcer):
+        if (previous := self.announced.get(voter)) != (vote_id, announcer):
+            if previous is not None and voter not in (previous[1], announcer):
+                deadline = self._clock.now + self._timing.ping_timeout_seconds
+                self._receipts[voter, vote_id].upload_deadline = deadline
             self.announced[voter] = (vote_id, announcer)
             self.announced_voters |= PeerSet.from_index(voter)
             if voter not in self._committed:
@@ -93,8 +97,13 @@ class DispersalTracker:
         self._check_vote(voter)
 
     def withdraw_announcement(self, voter: int, announcer: int) -> None:
-        """Forget the vote that `announcer` has lost. Its other votes may be on their way."""
-        if voter in self.uncommitted and self.uncommitted[voter][1] == announcer:
+        """Forget the vote that `announcer` has lost. Its other votes may be on their way.
+
+        The receipts from an earlier delegate can cause a request that overtakes the upload.
+        """
+        if (vote := self.uncommitted.get(voter)) is None or vote[1] != announcer:
+            return
+        if self._clock.now >= self._receipts[voter, vote[0]].upload_deadline:
             del self.announced[voter], self.uncommitted[voter]
             self.announced_voters -= PeerSet.from_index(voter)
 
