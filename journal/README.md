@@ -466,6 +466,10 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [keepers-1: absent servers reduced the tolerated loss](bugs/keepers-1-absent-servers-reduce-the-tolerated-loss.md)
 - [keepers-2: at cluster version 7, a server that is no keeper erased the last votes](bugs/keepers-2-former-keeper-erases-at-version-7.md)
 - [keepers-3: the tolerated loss can take every reachable server (open)](bugs/keepers-3-loss-of-every-reachable-server.md)
+- [keepers-4: leaving servers reduced the tolerated loss](bugs/keepers-4-leaving-servers-reduce-the-tolerated-loss.md)
+- [keepers-5: silent servers reduced a cohort's share of a large group](bugs/keepers-5-silent-servers-dilute-a-cohort.md)
+- [keepers-6: the shares of more than 32 servers do not grow while some are absent (open)](bugs/keepers-6-shares-of-a-large-group-do-not-grow.md)
+- [keepers-7: a server that had answered still counted as silent](bugs/keepers-7-answered-server-counts-as-silent.md)
 - [known-1: `keys submit` called a pending settings order applied](bugs/known-1-submit-calls-a-pending-order-applied.md)
 - [known-2: a phone never synced its copied directory](bugs/known-2-phone-syncs-no-copied-key.md)
 - [known-3: `learn export` printed a distilled row without any label](bugs/known-3-export-prints-distilled-without-labels.md)

@@ -22,3 +22,8 @@ so that three servers with one stopped would not report a missing round. But the
 - Where the limit applies, a stopped server now keeps `first_missing_round` set until it is started or removed. Of 5 servers among 16 peers, that holds from the second one; of 3, from the first.
 - The limit does not apply if all always-on peers are servers, as by default. A large fleet's vanished servers then change nothing, and others still take over their shares.
 - With 16 servers among 40 peers, the keepers store 4 times the tally; with one absent, 5 times; with two, 7 times; with three, 13 times (calculated). Earlier rounds are raised to that after 10 minutes, at the pace of repair.
+
+## What a second reader found
+
+The status still omitted [leaving servers](../bugs/keepers-4-leaving-servers-reduce-the-tolerated-loss.md), and [undercounted a cohort](../bugs/keepers-5-silent-servers-dilute-a-cohort.md) among more than 32 servers. Both are fixed.
+[The shares of such a group](../bugs/keepers-6-shares-of-a-large-group-do-not-grow.md) still do not grow.

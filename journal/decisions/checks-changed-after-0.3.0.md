@@ -195,3 +195,30 @@ and `test_fast_rounds_leave_no_round_missing`, whose case with cells of 4 no lon
 | `test_running_peer_notices_that_its_directories_are_gone` | Its `rmtree` raced with the rename of the commit marker, so the peer is stopped during each deletion. It can then notice the deletion before the vote, so the vote uses a connection from before it. The assertions are the same. |
 | `test_backup_fails_if_blob_files_were_deleted`, `test_backup_expects_no_blob_that_the_peer_has_deleted` | They commit in format 8, which [the blob count needs](../bugs/upgrade-40-two-stored-forms-lack-their-version.md). The assertions are the same. |
 | `test_ledger_of_release_0_3_0_learns_the_verdicts_that_it_has_skipped` | A second reader found that the case with a refresh passed without one, since a retention alone is now kept. Its order also has a quorum. |
+
+## The second reading of `c9f2268e` to `b28705b0`
+
+A second reader, a model, judged these by reading, and ran the first. Another model, which had written none of them, made the corrections. No further model has read those.
+
+| weaker | verdict | correction |
+| --- | --- | --- |
+| `test_disks_of_stopped_keepers_are_replaced_while_the_status_permits` | The old count was wrong. But the test repaired from 3 of 5 keepers instead of the last, and its added read hid a false report. | It wipes all but the last keeper again, and the read is gone. The report was the product's fault: [keepers-7](../bugs/keepers-7-answered-server-counts-as-silent.md). |
+| Seed 12 at cluster version 7 | The old check was right, and the expected failure also accepted a violation of safety. | It accepts only the budget of aborts. Since that budget ends the run, another test requires that the seed passes every check with twice the budget. |
+| The simulator's `check_redundancy` | It took the loss among the reachable servers, so it could not detect keepers-1. | It counts all registered servers, also the leaving ones. See below. |
+| The four tests that end in `_unrepaired` | The old ones were wrong, but the new ones missed a holder or leader that waits for fragments for ever. | They read the whole status, with only the report of silent servers disabled. |
+| `test_fast_rounds_leave_no_round_missing` | Only its cells of 4 need `unreported_small_cells`. | The other three cases run without it. |
+
+With the fix of keepers-1 reverted, `check_redundancy` raises in both cases with a sum of `test_redundancy_check_agrees_with_the_status_while_servers_are_absent`. The earlier check raised in neither.
+The random seeds start the stopped servers before they call it, so that directed test is what detects keepers-1. No seed was run with the fix reverted.
+
+| not corrected | verdict |
+| --- | --- |
+| `needs_offline_server` | The old one would reject the correct status. The new one counts leaving servers, as the status now does ([keepers-4](../bugs/keepers-4-leaving-servers-reduce-the-tolerated-loss.md)). It follows the layout, so it can excuse the open round while every server runs; `find_unrepaired_round` must still be null. |
+| `tests/loss_oracle.py` (not among the reader's) | It limits the loss by the running servers. The tests of the placement use it for layouts without the absent ones. |
+
+The reader found these as strict or stricter: the wipes of `test_silent_servers.py`, the former keeper at both versions, the corrupt reports of vote-19, `test_authorization.py`, the former expected failures of the attendance and of known-5,
+the new case of hang-613 in `test_connected_quorum.py`, and the two tests of the phones' repair. No changed line of the guarantees weakens a promise about data.
+The reader noted that keepers-3 contradicts their sentence "With up to 32 servers this is certain".
+
+A further reader, a model, read up to `4fe11a83`. It had the same verdict on seed 12, and accepted the case of hang-613 and `test_authorization.py`. It accepted the corrupt reports of
+`test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it`, since only the first case differs without the mark, which is the fix of vote-19. But the other three no longer ran with an unmarked report; they now run with both.

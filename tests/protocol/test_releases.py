@@ -33,15 +33,25 @@ def test_tally_timeout_abandons_only_a_recovered_vote_that_an_executor_cannot_fe
 
 
 @pytest.mark.parametrize(
-    ("height", "voter", "silent_sources", "is_abandoned"),
-    [(3, 1, [], True), (3, 1, [1], False), (2, 0, [3], True), (2, 0, [4], False)],
+    ("height", "voter", "silent_sources", "is_abandoned", "is_corrupt"),
+    [
+        (3, 1, [], True, True),
+        (3, 1, [1], False, True),
+        (2, 0, [3], True, True),
+        (2, 0, [4], False, True),
+        (3, 1, [1], False, False),
+        (2, 0, [3], True, False),
+        (2, 0, [4], False, False),
+    ],
 )
 def test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it(
-    height, voter, silent_sources, is_abandoned
+    height, voter, silent_sources, is_abandoned, is_corrupt
 ):
     """Every peer is a holder. The poll misses peers 1 and 4, and the vote of 0 is recovered."""
     history, abort = build_history(), Abort("", AbortCause.LOST_VOTES)
-    losses = [Loss(LossKind.VOTES, build_set(*silent_sources), height, 0, voter, is_corrupt=True)]
+    losses = [
+        Loss(LossKind.VOTES, build_set(*silent_sources), height, 0, voter, is_corrupt=is_corrupt)
+    ]
 
     abort = plan_abort(abort, history, losses, build_set(0, 2, 3))
 

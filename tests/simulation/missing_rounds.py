@@ -1,5 +1,8 @@
 """Checks `first_missing_round` on simulated peers."""
 
+from unittest.mock import patch
+
+from tallynet.protocol.roles.maintenance.silent_servers import SilentServers
 from tests.simulation.support import (
     get_status,
 )
@@ -19,5 +22,7 @@ def check_round_stays_missing(simulation, peers, seconds, summed_voter=None):
 
 def list_unrepaired_rounds(simulation):
     """Return the rounds that running peers report for another cause than an unreachable server."""
-    rounds = {item.peer.requests.find_unrepaired_round() for item in simulation.list_processes()}
+    with patch.object(SilentServers, "find_missing_round", return_value=None):
+        statuses = [item.peer.requests.get_status() for item in simulation.list_processes()]
+    rounds = {status.first_missing_round for status in statuses}
     return sorted(rounds - {None})

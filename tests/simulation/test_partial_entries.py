@@ -147,8 +147,9 @@ def test_reachable_holder_that_gets_no_fragment_reports_the_round(is_round_final
 
 
 @pytest.mark.parametrize(("peer_count", "holders_per_cell"), [(7, 96), (6, 3), (24, 4), (40, 10)])
-@pytest.mark.usefixtures("unreported_small_cells")
-def test_fast_rounds_leave_no_round_missing(peer_count, holders_per_cell):
+def test_fast_rounds_leave_no_round_missing(peer_count, holders_per_cell, request):
+    if holders_per_cell == 4:  # a random loss can take such a cell, which the status reports
+        request.getfixturevalue("unreported_small_cells")
     simulation = start_network(
         peer_count, FIXED_RATES, holders_per_cell=holders_per_cell, retained_round_count=10
     )

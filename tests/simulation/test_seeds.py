@@ -1,6 +1,7 @@
 """A batch of seeds, and the command that runs them."""
 
 import os
+import re
 import subprocess
 import sys
 
@@ -8,6 +9,7 @@ import pytest
 from click.testing import CliRunner
 
 from tallynet.cli.simulate import run_simulations
+from tallynet.simulation import phases
 from tallynet.simulation.runner import run_scenario, run_seed
 from tallynet.simulation.scenario import (
     _generate_always_on_scenario,
@@ -51,8 +53,12 @@ def test_seed_meets_the_round_timeouts_if_no_peer_sleeps(seed):
     assert failure is None, failure.detail
 
 
+class AbortBudgetError(AssertionError):
+    """A phase has more than `MAX_ABORT_COUNT` aborts and checkpoints."""
+
+
 GUESSED_LAYOUTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hang-613: cluster version 7 surveys no links"
+    strict=True, raises=AbortBudgetError, reason="hang-613: cluster version 7 surveys no links"
 )
 
 
@@ -67,6 +73,15 @@ GUESSED_LAYOUTS = pytest.mark.xfail(
 def test_seed_violates_nothing_at_the_oldest_cluster_version(seed):
     """A network keeps that version until its operator orders the upgrade."""
     failure = run_scenario(set_oldest_version(generate_scenario(seed))).failure
+    if failure and re.match(r"budget: the network has \d+ aborts and checkpoints", failure.detail):
+        raise AbortBudgetError(failure.detail)
+    assert failure is None, failure.detail
+
+
+def test_seed_with_guessed_layouts_violates_only_the_abort_budget(monkeypatch):
+    """hang-613. That budget ends the run of seed 12, which would hide each later check."""
+    monkeypatch.setattr(phases, "MAX_ABORT_COUNT", 2 * phases.MAX_ABORT_COUNT)
+    failure = run_scenario(set_oldest_version(generate_scenario(12))).failure
     assert failure is None, failure.detail
 
 

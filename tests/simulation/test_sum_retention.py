@@ -11,6 +11,7 @@ from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table, VoteState
 from tallynet.protocol.messages.blobs import BlobReply, BlobRequest
 from tallynet.protocol.messages.tallying import RestoreRequest
+from tallynet.protocol.placement.keepers import MAX_WHOLE_COPY_COUNT
 from tallynet.protocol.records import manifest as manifests
 from tallynet.protocol.records.blob import WHOLE
 from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
@@ -308,9 +309,13 @@ def test_disks_of_stopped_keepers_are_replaced_while_the_status_permits(
         simulation.wipe_peer(len(wiped))
         wiped.append(len(wiped))
         simulation.scheduler.advance_time(DETECTION_SECONDS)
-        list_missing_rounds(simulation)  # a status request starts the pings of stale suspects
-        simulation.scheduler.advance_time(2)
     assert len(wiped) == permitted_count
+    if server_count <= MAX_WHOLE_COPY_COUNT:  # the last keeper alone must suffice for repair
+        for keeper in range(permitted_count, server_count - 1):
+            simulation.wipe_peer(keeper)
+            wiped.append(keeper)
+            simulation.scheduler.advance_time(DETECTION_SECONDS)
+            assert 1 in list_missing_rounds(simulation)
 
     start_peers(simulation, wiped)
     wait_for_shares(simulation, TIMEOUT_SECONDS)

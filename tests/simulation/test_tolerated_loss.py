@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from contextlib import nullcontext
 from itertools import combinations
 from random import Random
 
@@ -12,12 +13,14 @@ from tallynet.protocol.messages.cell_log import CellRequest
 from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.versions import NEWEST_VERSION, OLDEST_VERSION
-from tallynet.simulation.redundancy import wait_for_shares
+from tallynet.simulation.redundancy import check_redundancy, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.stored_sums import read_blob_indices
+from tallynet.simulation.violation import ViolationError
 from tallynet.tally.vote_fragments import iterate_encodings
 from tests.loss_oracle import draw_absent_servers, draw_roster, list_losses
 from tests.simulation.missing_rounds import check_round_stays_missing, is_round_missing
+from tests.simulation.removals import submit_removals
 from tests.simulation.support import (
     FIXED_RATES,
     admit_votes,
@@ -322,6 +325,69 @@ def test_tally_of_an_outage_survives_the_loss_among_all_servers(
 
     for survivors in combinations(range(absent_count, 16), 4 - absent_count):
         assert read_blob_indices(simulation, simulation.chain.get_ledger(1).sum, survivors)
+
+
+@pytest.mark.parametrize("has_sum", [False, True])
+@pytest.mark.parametrize(("server_count", "outbound_only_count"), [(8, 9), (16, 24)])
+def test_redundancy_check_agrees_with_the_status_while_servers_are_absent(
+    server_count, outbound_only_count, has_sum, monkeypatch, request
+):
+    """keepers-1. With 3 servers absent, the loss can take all 5 others of 8, but not all of 13."""
+    if not has_sum:
+        request.getfixturevalue("unrecorded_sums")
+    simulation = start_fleet(build_members(server_count, outbound_only_count), monkeypatch)
+    voters = run_outage(simulation, range(3), 700)
+    assert (simulation.chain.get_ledger(1).sum is not None) == has_sum
+
+    is_missing = any(get_status(simulation, peer).first_missing_round == 1 for peer in voters)
+    with pytest.raises(ViolationError, match="redundancy") if is_missing else nullcontext():
+        check_redundancy(simulation)
+    assert is_missing == (server_count == 8 or not has_sum)
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_round_is_missing_while_leaving_servers_raise_the_loss(version, monkeypatch):
+    """keepers-4. Until 3 of 8 servers are removed, the loss can take the 5 that store the tally."""
+    simulation = start_fleet(build_members(8, 9), monkeypatch, version)
+    voters = run_outage(simulation, leaving := [5, 6, 7])
+    submit_removals(simulation, 0, leaving)
+    simulation.wait_until(lambda: simulation.chain.epoch.layout.leaving, 60, "the leaving servers")
+
+    def is_removed():
+        is_registered = leaving[0] in simulation.registered
+        assert not is_registered or is_round_missing(simulation, voters)
+        return not is_registered
+
+    simulation.wait_until(is_removed, REPAIR_SECONDS, "the removal")
+    wait_for_shares(simulation, REPAIR_SECONDS)
+    check_redundancy(simulation)
+
+
+def run_large_outage(monkeypatch, absent_count):
+    """Return the simulation, and whether its tally survives the loss of 30 of the 40 servers.
+
+    They are one cohort, which is 30% of the peers and has no absent server.
+    """
+    members = build_members(40, 60, cohorts="a" * 30 + "b" * 30 + "c" * 20 + "d" * 20)
+    simulation = start_fleet(members, monkeypatch)
+    run_outage(simulation, range(40 - absent_count, 40))
+    stored = simulation.chain.get_ledger(1).sum
+    return simulation, read_blob_indices(simulation, stored, range(30, 40)) is not None
+
+
+@pytest.mark.parametrize("absent_count", [2, 5])
+def test_large_group_reports_the_loss_among_all_servers(absent_count, monkeypatch):
+    """keepers-5"""
+    simulation, is_survived = run_large_outage(monkeypatch, absent_count)
+
+    assert is_round_missing(simulation, list_running_peers(simulation)) != is_survived
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="keepers-6: the shares do not grow")
+def test_tally_of_a_large_group_survives_the_loss_among_all_servers(monkeypatch):
+    _, is_survived = run_large_outage(monkeypatch, absent_count=5)
+
+    assert is_survived
 
 
 @pytest.mark.parametrize("cell_size", [3, 4, 7])

@@ -65,7 +65,7 @@ def check_round_redundancy(simulation: Simulation, round_number: int) -> None:
 def _check_sum_redundancy(simulation: Simulation, stored: Sum) -> None:
     if (blobs := read_blob_indices(simulation, stored, simulation.registered)) is None:
         raise ViolationError("redundancy", f"the disks lack a blob of {stored}")
-    server_count = len(simulation.chain.epoch.layout.repairers)
+    server_count = len(simulation.chain.epoch.registry.servers)
     loss_count = _count_group_losses(simulation, server_count)
     for indices in blobs:
         if (lost := _find_fatal_loss(indices, loss_count, DATA_FRAGMENT_COUNT)) is not None:
@@ -77,8 +77,9 @@ def _count_group_losses(simulation: Simulation, server_count: int) -> int:
 
     A large fleet survives the tolerated loss only with some probability.
     """
-    group_size = min(server_count, len(simulation.chain.get_keeper_shares()))
     is_small = len(simulation.chain.epoch.registry.servers) <= MAX_SMALL_GROUP_SIZE
+    keeper_count = len(simulation.chain.get_keeper_shares())
+    group_size = server_count if is_small else min(server_count, keeper_count)
     limit = group_size * (75 if is_small else 60) // 100 - group_size // 12
     loss_count = len(simulation.chain.epoch.registry.acceptors) * 3 // 10
     return min(max(1, loss_count), limit, server_count - 1)
@@ -108,7 +109,7 @@ def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
         return False
     epochs = map(chain.get_epoch, chain.list_attempt_heights(round_number, attempt))
     loss_count = _count_registered_losses(simulation)
-    is_loss_raised = loss_count > _count_fleet_losses(simulation)  # by the absent servers
+    is_loss_raised = loss_count > _count_reachable_losses(simulation)  # by the absent servers
     for cell in (cell for epoch in epochs for cell in epoch.layout.cells):
         peers = cell.holders
         loads = sorted(Counter(peer for peer in peers if peer in running).values(), reverse=True)
@@ -142,13 +143,14 @@ def _count_losses(simulation: Simulation, old_cell_count: int) -> int:
     Several cells survive one disk each, and larger losses only with some probability.
     """
     layout = simulation.chain.epoch.layout
+    server_count = len(simulation.chain.epoch.registry.servers)
     if len(layout.cells) > 1 or (old_cell_count > 1 and layout.absent):
-        return min(1, len(layout.repairers) - 1)
-    return _count_fleet_losses(simulation)
+        return min(1, server_count - 1)
+    return min(_count_registered_losses(simulation), server_count - 1)
 
 
-def _count_fleet_losses(simulation: Simulation) -> int:
-    """Return how many servers of all cells the tolerated loss can take."""
+def _count_reachable_losses(simulation: Simulation) -> int:
+    """Return the tolerated loss among the layout's servers. It is too low for a safety check."""
     layout = simulation.chain.epoch.layout
     server_count = len((layout.placement.servers & layout.reachable) - layout.leaving)
     loss_count = min(

@@ -78,6 +78,13 @@ def has_too_few_keepers(history: History) -> bool:
     return keepers.servers != servers and not _survives_loss(history, keepers, len(servers))
 
 
+def is_loss_raised_by_leaving_servers(history: History) -> bool:
+    """Shares and layouts omit the leaving servers, but the loss counts them until their removal."""
+    registry, remaining = history.epoch.registry, get_remaining_servers(history)
+    lost_count = count_lost_servers(len(registry.acceptors), len(registry.servers))
+    return lost_count > count_lost_servers(len(registry.acceptors), len(remaining))
+
+
 def _allows_removal(history: History, keepers: Keepers) -> bool:
     """Return whether the shares of the reachable `keepers` can replace those of leaving servers."""
     if history.epoch.settings.cluster_version < VERSION_8:
@@ -95,7 +102,9 @@ def _survives_loss(
     registry, present = history.epoch.registry, keepers.servers - silent
     lost_count = count_lost_servers(len(registry.acceptors), running_count)
     if len(present) > MAX_SMALL_GROUP_SIZE:
-        percent = compute_keeper_loss(registry, keepers.servers).server_percent
+        # A cohort without silent servers is a larger share of the others.
+        groups = {keepers.servers, present}
+        percent = max(compute_keeper_loss(registry, group).server_percent for group in groups)
         lost_count = min(lost_count, compute_fraction(len(present), percent))
     return keepers.survives_loss(lost_count, silent)
 

@@ -8,7 +8,11 @@ import math
 from collections.abc import Callable
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.chain.current_keepers import find_essential_keepers, has_too_few_keepers
+from tallynet.protocol.chain.current_keepers import (
+    find_essential_keepers,
+    has_too_few_keepers,
+    is_loss_raised_by_leaving_servers,
+)
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
@@ -57,6 +61,7 @@ class SilentServers:
         self._demand_time = self._read_time = self._clock.now
         if not self._history.epoch.is_server(self._index):
             return None
+        self._unlisted = self._select_unheard(self._unlisted)  # some have answered since the check
         if self._exposed_rounds is None:
             self._exposed_rounds = self._list_exposed_rounds()
         rounds = (self._get_dependent_round()[0], *self._exposed_rounds)
@@ -78,11 +83,7 @@ class SilentServers:
             return
         self._check_time, self._pinged = now + timing.retry_delay_seconds, NO_PEERS
         servers = self._find_unreachable_peers() & self._history.epoch.layout.placement.servers
-        self._unlisted = PeerSet.from_indices(
-            peer
-            for peer in servers
-            if peer != self._index and not self._detector.was_heard_since(peer, start_time)
-        )
+        self._unlisted = self._select_unheard(servers)
         if is_voting and now < self._ping_time + timing.max_retry_delay_seconds:
             return
         _, peers = self._get_dependent_round()
@@ -96,11 +97,20 @@ class SilentServers:
             if self._request.is_due(peer, peer):
                 self._detector.send_ping(peer)
 
+    def _select_unheard(self, servers: PeerSet) -> PeerSet:
+        start_time = self._clock.now - self._timing.failover_timeout_seconds
+        return PeerSet.from_indices(
+            peer
+            for peer in servers
+            if peer != self._index and not self._detector.was_heard_since(peer, start_time)
+        )
+
     def _list_exposed_rounds(self) -> list[int]:
-        """Return the rounds whose keepers or holders need servers that a decision has missed."""
+        """Return the rounds whose keepers or holders need absent or leaving servers."""
         history = self._history
-        rounds = list(history.recorded_sums) if has_too_few_keepers(history) else []
-        if find_required_servers(history.epoch.layout):
+        is_raised = is_loss_raised_by_leaving_servers(history)
+        rounds = list(history.recorded_sums) if is_raised or has_too_few_keepers(history) else []
+        if is_raised or find_required_servers(history.epoch.layout):
             rounds += [*self._votes.list_rounds_before(history.height), history.epoch.round_number]
         return rounds
 
