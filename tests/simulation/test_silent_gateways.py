@@ -88,28 +88,53 @@ def test_round_waits_for_a_phone_that_turns_to_gateways_which_have_long_been_pau
     assert not urls
 
 
-@pytest.mark.parametrize("target_offset", range(5))
+@pytest.mark.parametrize(
+    ("target_offset", "wait_seconds", "departure"),
+    [*((offset, 2, "exit") for offset in range(5)), (2, 640, "exit"), (2, 640, "refusal")],
+)
 def test_round_waits_for_a_phone_that_turns_to_a_gateway_which_has_just_been_cut_off(
-    target_offset, monkeypatch
+    target_offset, wait_seconds, departure, monkeypatch
 ):
-    """vote-179. Its last report is empty, and it grants leases until it notices the cut."""
-    simulation, voter = start_with_late_voter("phone", straggler_timeout_seconds=120)
+    """vote-179. Its last report is empty, and it grants leases until it notices the cut.
+
+    retest9-2. After 640 s, the proposer's ping interval exceeds the phone's lease.
+    """
+    timeout_seconds = 120 if wait_seconds < 120 else 1800
+    simulation, voter = start_with_late_voter("phone", straggler_timeout_seconds=timeout_seconds)
     phone, status = simulation.nodes[voter].process.phone, get_status(simulation, 0)
     gateway = phone.list_gateways()[0]
     assert gateway not in (status.proposer, status.cell_leader)
     admit_votes(simulation, range(voter))
-    simulation.scheduler.advance_time(2)
+    simulation.scheduler.advance_time(wait_seconds)
     others = sorted(set(range(voter)) - {gateway, status.proposer, status.cell_leader})
     target, companion = others[target_offset : target_offset + 2]
     isolated = {target, companion}
     cut_links(simulation, isolated, set(range(voter)) - isolated)
     urls, select_url = [phone.phone.state.server_list.find_server(target).url], phone.random.choice
     monkeypatch.setattr(phone.random, "choice", lambda items: (urls or [select_url(items)]).pop())
-    simulation.stop_peers([gateway])
-    simulation.scheduler.advance_time(1)
+
+    def refuse_once(*_):
+        if urls:
+            raise RefusalError("unavailable", "a test")
+
+    if departure == "exit":
+        simulation.stop_peers([gateway])
+    else:
+        presence = simulation.nodes[gateway].process.peer.gateway._presence
+        monkeypatch.setattr(presence, "_check_isolation", refuse_once)
+    simulation.scheduler.advance_time(1 if departure == "exit" else 5)
     assert not urls
 
     assert_vote_counts(simulation, voter, 50)
+
+
+def test_stopped_phone_delays_a_long_wait_only_by_its_lease_and_one_ping():
+    simulation, voter = start_with_late_voter("phone", straggler_timeout_seconds=1800)
+    admit_votes(simulation, range(voter))
+    simulation.scheduler.advance_time(300)
+    simulation.stop_peers([voter])
+
+    simulation.wait_for_round(1, 13)
 
 
 def test_votes_of_other_phones_do_not_extend_the_wait_for_a_stopped_phone():

@@ -36,6 +36,7 @@ class RunningPhoneReports:
         # By interval of `ping_timeout_seconds`: phones that reports have dropped, and when last.
         self._departed: dict[float, tuple[PeerSet, float]] = {}
         self._silence_times: dict[int, float] = {}  # by gateway: when it was last found silent
+        self._ping_targets = NO_PEERS  # gateways that the next check pings without a backoff
         self._request = PendingRequest(detector)
         self._start_time = self._check_time = -math.inf
         self._report_deadline = math.inf
@@ -61,6 +62,8 @@ class RunningPhoneReports:
             self._start_time, self._report_deadline = now, now + timing.outage_timeout_seconds
         self._check_time = now
         self._silence_times |= dict.fromkeys(self._find_silent_gateways(), now)
+        self._detector.ping_peers(self._ping_targets)
+        self._ping_targets = NO_PEERS
         for gateway in self._gateways:
             # After its first report, a gateway sends each change unasked while it has the request.
             wait_seconds = now - self._start_time if gateway in self._running else 0
@@ -120,9 +123,30 @@ class RunningPhoneReports:
         start_time = self._clock.now - self._timing.outage_timeout_seconds
         silent_count = sum(time > start_time for time in self._silence_times.values())
         deadline = departure_time + silent_count * self._timing.takeover_delay_seconds
-        times = map(self._find_silence_start, self._find_silent_gateways())
-        return max(
-            [deadline, *(time + self._silence_seconds for time in times if time <= deadline)]
+        unheard = self._find_unheard_gateways(deadline)
+        if unsuspected := unheard - self._detector.suspected:
+            self._ping_targets |= unsuspected
+            return deadline + self._silence_seconds  # until each has answered or is suspected
+        times = [
+            time + self._silence_seconds
+            for gateway in self._find_silent_gateways()
+            if (time := self._find_silence_start(gateway)) <= deadline or gateway in unheard
+        ]
+        return max([deadline, *times])
+
+    def _find_unheard_gateways(self, deadline: float) -> PeerSet:
+        """Return those that may have been cut off at `deadline`, if this peer has proposed since.
+
+        In a long wait the ping interval exceeds a phone's lease, so they may not be suspected yet.
+        """
+        seconds = self._timing.ping_timeout_seconds
+        if not self._start_time <= deadline <= self._clock.now <= self._check_time + seconds:
+            return NO_PEERS
+        return PeerSet.from_indices(
+            gateway
+            for gateway in self._gateways
+            if gateway != self._index
+            and not self._detector.was_heard_since(gateway, deadline - seconds)
         )
 
     def _is_report_awaited(self, gateway: int) -> bool:
