@@ -804,6 +804,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [retest8-4 to retest8-7: four faults of the repair of phones](bugs/retest8-4-four-faults-of-the-repair-of-phones.md)
 - [retest9-1: a delegate with partial links cost a fully connected phone its round](bugs/retest9-1-delegate-of-a-phone-misses-holders.md)
 - [retest9-2: vote-179 recurred once a round had been open for minutes](bugs/retest9-2-long-wait-hides-a-cut-off-gateway.md)
+- [retest11-1: `cluster status` called a ready phone unresponsive](bugs/retest11-1-first-status-of-a-phone-takes-ten-seconds.md)
+- [retest11-2: a learner refused its own checkpoint](bugs/retest11-2-checkpoint-with-an-equivalent-digest.md)
 - [retest-1: an acknowledged vector got `already_voted` after a lost disk](bugs/retest-1-acknowledged-vector-gets-already-voted.md)
 - [retest-2: a needless recovery still deleted an applied order from the ledger](bugs/retest-2-needless-recovery-changes-the-ledger.md)
 - [retest-3: the manual omitted that gateways of 0.3.0 still deny an old counted vote](bugs/retest-3-old-gateway-denies-a-counted-vote.md)

@@ -216,3 +216,16 @@ def test_first_ready_status_is_that_of_a_gateway(servers, monkeypatch, is_backin
 
     with EmbeddedPeer(servers.get_path(1)) as phone:
         assert phone.wait_until_ready(HANG_TIMEOUT_SECONDS).proposer == 0
+
+
+def test_first_status_does_not_wait_for_the_whole_search_of_a_gateway(servers, monkeypatch):
+    """retest11-1: `cluster status` has a shorter timeout than that search."""
+
+    async def read_never(target, session, *arguments):
+        await session.platform.sleep(10 * HANG_TIMEOUT_SECONDS)
+
+    monkeypatch.setattr(api, "MINIMUM_FETCH_SECONDS", 10 * HANG_TIMEOUT_SECONDS)
+    monkeypatch.setattr(api, "read_target", read_never)
+
+    with EmbeddedPeer(servers.get_path(1)) as phone:
+        assert phone.wait_until_ready(HANG_TIMEOUT_SECONDS).state == "ready"

@@ -1,5 +1,6 @@
 """An announced task costs a training loop no vote, and it is ready only for one that it can use."""
 
+import dataclasses
 import errno
 import hashlib
 import shutil
@@ -177,3 +178,17 @@ def test_loop_joins_the_bridge_of_a_task_to_which_another_program_has_switched(t
     loop.run_round()
 
     assert max(peer.last_vote[2:]) >= 0
+
+
+def test_new_loop_accepts_a_checkpoint_of_an_earlier_task_with_an_equivalent_digest(
+    tmp_path, monkeypatch
+):
+    """retest11-2: the network's digest is that of the task without class names."""
+    task = dataclasses.replace(TASK, class_names=tuple(map(str, range(TASK.class_count))))
+    periods = [SimpleNamespace(task_digest=item.compute_digest()) for item in (TASK, NEXT_TASK)]
+    monkeypatch.setattr(training_loop, "TaskPeriods", Mock(return_value=Mock(periods=periods)))
+    write_checkpoint_of_task(tmp_path, task, learner := FollowingLearner())
+
+    loop = TrainingLoop(learner, task, InMemoryPeer(1, task=NEXT_TASK), tmp_path / "model.npz")
+
+    assert loop.completed_round == 1

@@ -162,7 +162,8 @@ class TrainingLoop:
             saved = read_task_digest(checkpoint_path) if is_existing_path(checkpoint_path) else None
             if saved in digests and self._tasks.has_task(saved) and not self.task.has_digest(saved):
                 return
-            if saved is not None and saved not in digests and self.task.has_digest(saved):
+            is_known = any(map(self.task.has_digest, digests))
+            if saved is not None and self.task.has_digest(saved) and not is_known:
                 raise ChainMismatchError(
                     f"{error}. The network has never had the task of checkpoint {checkpoint_path}; "
                     "if it was recovered, train a new learner with a new checkpoint"

@@ -69,6 +69,7 @@ from tallynet.tally.vector import serialize_vector
 from tallynet.voter_protocol.fields import FormatError
 
 STATUS_TIMEOUT_SECONDS = 2.0  # after which the last status of a gateway is served
+FIRST_STATUS_SECONDS = 4.0  # below the timeout of `cluster status`
 STATUS_INTERVAL_SECONDS = 0.2  # the least between two requests for it; 10 times that until ready
 POLL_INTERVAL_SECONDS = 1.0
 MINIMUM_READ_SECONDS = 30.0  # below the time that `Client` waits beyond `timeout`
@@ -234,7 +235,7 @@ class PhoneRoutes:
 
     async def _fetch_status(self) -> PeerStatus:
         """A ready phone waits briefly for a status of its own round, and longer for its first."""
-        seconds = MINIMUM_FETCH_SECONDS if self._is_first_status_due else STATUS_TIMEOUT_SECONDS
+        seconds = FIRST_STATUS_SECONDS if self._is_first_status_due else STATUS_TIMEOUT_SECONDS
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(seconds):
                 await self._request_status()
