@@ -737,6 +737,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [recovery-44: no server list followed a killed recovery whose server had restarted](bugs/recovery-44-restart-forgets-an-adopted-ballot.md)
 - [recovery-45: after an adopted proposal, a withdrawn settings order applied](bugs/recovery-45-adopted-proposal-lacks-the-withdrawal.md)
 - [recovery-46: the recovered round had a target that the operator had lowered again](bugs/recovery-46-recovered-round-waits-for-an-undone-target.md)
+- [recovery-47: the recovered round has the target and the timeouts of the backup](bugs/recovery-47-recovered-round-has-the-target-of-the-backup.md)
 - [reports-1: an accepted URL disconnected phones](bugs/reports-1-url-published-as-typed.md)
 - [reports-2: an enrollment key installed an obsolete server list](bugs/reports-2-enrollment-key-obsolete-list.md)
 - [reports-3: `gateway publish --add` could stop all receipts](bugs/reports-3-list-without-a-running-quorum.md)
@@ -804,6 +805,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [retest8-4 to retest8-7: four faults of the repair of phones](bugs/retest8-4-four-faults-of-the-repair-of-phones.md)
 - [retest9-1: a delegate with partial links cost a fully connected phone its round](bugs/retest9-1-delegate-of-a-phone-misses-holders.md)
 - [retest9-2: vote-179 recurred once a round had been open for minutes](bugs/retest9-2-long-wait-hides-a-cut-off-gateway.md)
+- [retest10-1: the recovered round had a target that no lost round had](bugs/retest10-1-recovered-round-has-an-undone-target.md)
+- [retest10-2: the target of an adopted proposal stalled the recovered round](bugs/retest10-2-adopted-target-stalls-the-round.md)
 - [retest11-1: `cluster status` called a ready phone unresponsive](bugs/retest11-1-first-status-of-a-phone-takes-ten-seconds.md)
 - [retest11-2: a learner refused its own checkpoint](bugs/retest11-2-checkpoint-with-an-equivalent-digest.md)
 - [retest-1: an acknowledged vector got `already_voted` after a lost disk](bugs/retest-1-acknowledged-vector-gets-already-voted.md)

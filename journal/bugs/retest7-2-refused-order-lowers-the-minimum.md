@@ -6,5 +6,5 @@
 - **Fix:** The command reads the pending orders from the restored decisions, which a peer without a quorum serves. It computes the highest minimum that the lost chain can have ended with, and the lowest that the new one can get. If the first is higher, it orders and names that.
 - **Rejected:** The pending orders in the answer of `/v1/recovery/fetch`. A server of 0.3.0 would omit them.
 - **Limit:** An order that is pending in the backup is still [judged again](operator-23-recovery-applies-a-refused-order.md), whole. Where its verdict then differs, as in a third of the modelled recoveries, the table test checks only that no unapplied value is submitted. Splitting such an order could override a later pending one.
-- **Cost:** If the chain lacks an order on the minimum, the target or a timeout, the command reads the chain two to four more times. A lower minimum without a known verdict must be ordered again.
+- **Cost:** If the chain lacks an order on the minimum, the command reads the chain two to four more times. A lower minimum without a known verdict must be ordered again.
 - **Test:** `test_refused_order_does_not_lower_a_minimum_that_is_pending_in_the_backup` in `tests/operations/test_recovered_settings.py`, and `tests/cluster/test_withdrawal.py`.

@@ -222,3 +222,9 @@ The reader noted that keepers-3 contradicts their sentence "With up to 32 server
 
 A further reader, a model, read up to `4fe11a83`. It had the same verdict on seed 12, and accepted the case of hang-613 and `test_authorization.py`. It accepted the corrupt reports of
 `test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it`, since only the first case differs without the mark, which is the fix of vote-19. But the other three no longer ran with an unmarked report; they now run with both.
+## Settings after a recovery
+
+| check | change |
+| --- | --- |
+| `test_first_round_after_a_recovery_has_the_ordered_signed_reads` | It expected the ordered target and timeout in the recovered round. Since [retest10-1](../bugs/retest10-1-recovered-round-has-an-undone-target.md), it expects the backup's. |
+| `test_recovered_round_does_not_wait_for_a_target_that_was_lowered_again` | It expected a kept target. It now expects a named withdrawal, and two final rounds without one server. `test_withdrawn_target_is_kept_only_to_replace_a_submitted_one` is deleted with its rule. |

@@ -20,7 +20,6 @@ from tallynet.protocol.records.settings_history import (
 )
 
 MINIMUM, RETENTION, QUORUM = "minimum_label_votes", "retained_round_count", "quorum_percent"
-TARGET = "target_participation_percent"
 FIRST_KEYRING = Keyring(b"", b"", SettingsHistory.from_settings(Settings(minimum_label_votes=2)))
 # The changes of an order, and its last state before the first restore.
 ORDERS = [
@@ -152,30 +151,3 @@ def test_recoveries_keep_the_minimum_and_repeat_only_applied_values(first_order)
             ledgers = [first.ledger, *(merge_chain(first.ledger, c) for c in second.backups[-2:])]
             for ledger, next_backup in itertools.product(ledgers, second.backups):
                 check_recovery(replace(second, ledger=ledger), next_backup, False)
-
-
-@pytest.mark.parametrize(
-    ("orders", "expected_by_height"),
-    [
-        ([({TARGET: 70}, "applied")], {0: {}}),
-        (
-            [({TARGET: 100}, "applied"), ({TARGET: 70}, "applied")],
-            {0: {TARGET: 70}, 1: {TARGET: 70}, 2: {}},
-        ),
-        ([({TARGET: 100}, "pending"), ({TARGET: 70}, "unrecorded")], {0: {}, 1: {TARGET: 70}}),
-        ([({TARGET: 100}, "applied"), ({TARGET: 70, QUORUM: 100}, "refused")], {0: {}, 1: {}}),
-    ],
-)
-def test_withdrawn_target_is_kept_only_to_replace_a_submitted_one(orders, expected_by_height):
-    """recovery-46. The ledger has not seen the last verdict."""
-    scenario = build_scenario(orders, is_verdict_seen=False)
-
-    def find_kept_changes(backup):
-        ledger, keyring = copy_ledger(scenario.ledger), backup.keyring
-        withdrawal = plan_withdrawal(
-            ledger, FIRST_KEYRING, keyring.sequence, lambda: keyring.settings
-        )
-        return withdrawal.kept_changes
-
-    for height, expected in expected_by_height.items():
-        assert find_kept_changes(scenario.backups[height]) == expected

@@ -67,10 +67,11 @@ def test_peer_catches_up_across_a_recovery_that_has_raised_the_minimum(start_net
     assert "labels" not in (network.directory / "logs/0002.log").read_text()
 
 
-def test_first_round_after_a_recovery_has_the_ordered_target_and_signed_reads(start_network):
-    """recovery-41 and recovery-42. A lowered minimum and a quorum await the `Final`."""
+def test_first_round_after_a_recovery_has_the_ordered_signed_reads(start_network):
+    """recovery-41. A lowered minimum, a quorum, a target and a timeout await the `Final`."""
     network = start_network(1, minimum_label_votes=2, requires_signed_reads=False)
     network.back_up_servers("backup")
+    first = network.client.get_settings().settings
     options = ("--target-participation-percent=90", "--target-timeout=5", "--signed-reads")
     change_settings(network, *options, "--minimum-label-votes=1")
     change_settings(network, "--quorum-percent=80")
@@ -81,7 +82,8 @@ def test_first_round_after_a_recovery_has_the_ordered_target_and_signed_reads(st
     network.run_recovery(0)
 
     settings = network.client.get_settings().settings
-    assert (settings.target_participation_percent, settings.target_timeout_seconds) == (90, 5)
+    assert settings.target_participation_percent == first.target_participation_percent != 90
+    assert settings.target_timeout_seconds == first.target_timeout_seconds != 5
     assert settings.requires_signed_reads
     assert (settings.minimum_label_votes, settings.quorum_percent) == (2, 60)
 
@@ -158,15 +160,32 @@ def test_refused_order_does_not_lower_a_minimum_that_is_pending_in_the_backup(st
 
 
 def test_recovered_round_does_not_wait_for_a_target_that_was_lowered_again(start_network):
-    """recovery-46. The ledger has seen only the first order applied."""
-    network = start_network(1)
+    """recovery-46 and retest10-1. The ledger has seen only the first order applied."""
+    network = start_network(3)
     network.back_up_servers("backup")
-    for round_number, percent in ((1, 100), (2, 70)):
-        change_settings(network, f"--target-participation-percent={percent}")
-        network.run_round(round_number, 1)
+    change_settings(network, "--target-participation-percent=100")
+    network.run_round(1, 1)
+    change_settings(network, "--target-participation-percent=60", "--quorum-percent=60")
     network.restore_servers("backup")
 
     output = network.run_recovery(0)
 
+    assert network.client.get_settings().settings.target_participation_percent < 100
+    assert "withdraws" in output and "target_participation_percent = 60" in output
+    change_settings(network, "--target-participation-percent=60")
+    for round_number in (1, 2):
+        run_round_without_last_server(network, round_number)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recovery-47")
+def test_recovered_round_has_a_target_that_was_lowered_after_the_backup(start_network):
+    network = start_network(1, target_participation_percent=100)
+    network.back_up_servers("backup")
+    change_settings(network, "--target-participation-percent=70")
+    network.run_round(1, 1)
+    run_command("keys", "list", network.directory)
+    network.restore_servers("backup")
+
+    network.run_recovery(0)
+
     assert network.client.get_settings().settings.target_participation_percent == 70
-    assert "It keeps target_participation_percent = 70." in output and "withdraws" not in output

@@ -16,12 +16,6 @@ from tallynet.protocol.records.settings_history import (
 
 QUORUM_SETTINGS = {"quorum_percent", "cohort_minimum_percent"}  # a `Final` checks them on its votes
 _MINIMUM_SETTING = "minimum_label_votes"
-# A pending value of these applies to the recovery's round at once, and no later order can undo it.
-_DURATION_SETTINGS = {
-    "straggler_timeout_seconds",
-    "target_participation_percent",
-    "target_timeout_seconds",
-}
 
 
 class Withdrawal(NamedTuple):
@@ -35,7 +29,6 @@ class _PlannedOrder(NamedTuple):
     changes: SettingChanges
     was_applied: bool  # by a `Final` that the ledger has seen
     is_submitted: bool  # a `Final` after the recovery judges it
-    is_overtaken: bool = False  # by an order that the ledger has seen in a decision
 
     @property
     def is_refusable(self) -> bool:
@@ -54,26 +47,21 @@ def plan_withdrawal(
     `read_history` is called only if the chain lacks an order with a value that can be kept.
     """
     signed = sorted((*ledger.applied_orders, *ledger.pending_orders), key=lambda o: o.sequence)
-    valid_orders = ledger.build_keyring(first_keyring).orders
     doubtful = ledger.withdraw_doubtful_orders(recorded_sequence)
-    keyring = ledger.build_keyring(first_keyring)
+    keyring = ledger.build_keyring(first_keyring)  # it also lacks the overtaken orders
     orders = []
     for order in signed:
         if order.sequence > recorded_sequence:
             is_submitted = order in keyring.orders
             was_applied = is_submitted and order.sequence in ledger.effective_sequences
-            is_overtaken = order not in valid_orders
-            orders.append(
-                _PlannedOrder(decode_changes(order), was_applied, is_submitted, is_overtaken)
-            )
+            orders.append(_PlannedOrder(decode_changes(order), was_applied, is_submitted))
     kept: SettingChanges = {}
-    if any(order.changes.keys() & {*_DURATION_SETTINGS, _MINIMUM_SETTING} for order in orders):
+    if any(_MINIMUM_SETTING in order.changes for order in orders):
         history = read_history()
         pending = [
             _PlannedOrder(order.changes, order.sequence in ledger.effective_sequences, True)
             for order in history.pending_orders
         ]
-        kept = _find_kept_durations([*pending, *orders])
         first_minimum = history.newest_settings.minimum_label_votes
         if minimum := _find_kept_minimum(first_minimum, [*pending, *orders]):
             kept[_MINIMUM_SETTING] = minimum
@@ -92,21 +80,6 @@ def _find_refusable_changes(orders: list[_PlannedOrder]) -> SettingChanges:
         refusable = {name: value for name, value in refusable.items() if name not in changes}
         refusable |= changes if changes.keys() & QUORUM_SETTINGS else {}
     return {name: value for name, value in refusable.items() if name not in QUORUM_SETTINGS}
-
-
-def _find_kept_durations(orders: list[_PlannedOrder]) -> SettingChanges:
-    """Return the values of withdrawn orders that replace those of submitted ones."""
-    kept: SettingChanges = {}
-    submitted_names: set[str] = set()
-    for order in orders:
-        if order.is_submitted:
-            submitted_names |= order.changes.keys() & _DURATION_SETTINGS
-            kept = {name: value for name, value in kept.items() if name not in order.changes}
-        elif not (order.is_refusable or order.is_overtaken):
-            kept |= {
-                name: value for name, value in order.changes.items() if name in submitted_names
-            }
-    return kept
 
 
 def _find_kept_minimum(first_minimum: int, orders: list[_PlannedOrder]) -> int | None:

@@ -284,7 +284,7 @@ class SettingsHistory:
         return SettingsHistory(periods, (*orders, *recorded))
 
     def _apply_recovery(self, round_number: int) -> "SettingsHistory":
-        """Give the open round the pending values that protect its voters, and set its duration.
+        """Give the open round the pending values that protect its voters.
 
         A lost part of the chain may have applied them. `newest_settings` stays, so that the round's
         `Final` judges the orders as usual.
@@ -295,9 +295,6 @@ class SettingsHistory:
             current,
             minimum_label_votes=max(current.minimum_label_votes, planned.minimum_label_votes),
             requires_signed_reads=planned.requires_signed_reads or current.requires_signed_reads,
-            straggler_timeout_seconds=planned.straggler_timeout_seconds,
-            target_participation_percent=planned.target_participation_percent,
-            target_timeout_seconds=planned.target_timeout_seconds,
         )
         if settings == current or current.cluster_version < VERSION_8:
             return self
