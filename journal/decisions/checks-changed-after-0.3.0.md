@@ -227,4 +227,5 @@ A further reader, a model, read up to `4fe11a83`. It had the same verdict on see
 | check | change |
 | --- | --- |
 | `test_first_round_after_a_recovery_has_the_ordered_signed_reads` | It expected the ordered target and timeout in the recovered round. Since [retest10-1](../bugs/retest10-1-recovered-round-has-an-undone-target.md), it expects the backup's. |
-| `test_recovered_round_does_not_wait_for_a_target_that_was_lowered_again` | It expected a kept target. It now expects a named withdrawal, and two final rounds without one server. `test_withdrawn_target_is_kept_only_to_replace_a_submitted_one` is deleted with its rule. |
+| `test_recovered_round_does_not_wait_for_a_target_that_was_lowered_again` | It expected a kept target. It now expects a named withdrawal, and a final round without one server. `test_withdrawn_target_is_kept_only_to_replace_a_submitted_one` is deleted with its rule. |
+| `test_recoveries_keep_the_minimum_and_repeat_only_applied_values` | Since [retest10-3](../bugs/retest10-3-corrected-retention-returns.md), the recovery's own order can have a kept retention that no order has applied. The test now also requires a retention at least as high as the lost chain's. |

@@ -107,17 +107,16 @@ def build_scenario(orders, is_verdict_seen):
 def check_recovery(scenario, backup, is_quorum_reached):
     """Return the scenario after the recovery's round, whose decisions the ledger has not seen."""
     ledger, history = copy_ledger(scenario.ledger), backup.keyring.settings
-    order = plan_withdrawal(
-        ledger, FIRST_KEYRING, backup.keyring.sequence, lambda: history
-    ).last_order
-    ledger.pending_orders += filter(None, [order])
+    withdrawal = plan_withdrawal(ledger, FIRST_KEYRING, backup.keyring.sequence, lambda: history)
+    ledger.pending_orders += filter(None, [withdrawal.last_order])
     recovered = backup.record_orders(ledger)
     chain = recovered.judge_orders(is_quorum_reached)
 
     applied = [changes for item in scenario.backups for changes in item.list_changes("applied")]
     for submitted in map(decode_changes, recovered.decisions[-1].key_orders):
         for name in submitted.keys() - {MINIMUM}:
-            assert any(changes.get(name) == submitted[name] for changes in applied)
+            is_kept = name == RETENTION and submitted[name] == withdrawal.kept_changes.get(name)
+            assert is_kept or any(changes.get(name) == submitted[name] for changes in applied)
     first_orders = scenario.first_chain.keyring.settings.orders
     assert chain.keyring.sequence >= scenario.ledger.build_keyring(FIRST_KEYRING).sequence
 
@@ -132,6 +131,7 @@ def check_recovery(scenario, backup, is_quorum_reached):
     actual = chain.keyring.settings.newest_settings
     if not has_other_verdict:
         assert actual.minimum_label_votes >= expected.minimum_label_votes
+        assert actual.retained_round_count >= expected.retained_round_count
         if scenario.is_complete:
             assert actual.minimum_label_votes == expected.minimum_label_votes
             assert actual.retained_round_count == expected.retained_round_count
@@ -151,3 +151,33 @@ def test_recoveries_keep_the_minimum_and_repeat_only_applied_values(first_order)
             ledgers = [first.ledger, *(merge_chain(first.ledger, c) for c in second.backups[-2:])]
             for ledger, next_backup in itertools.product(ledgers, second.backups):
                 check_recovery(replace(second, ledger=ledger), next_backup, False)
+
+
+@pytest.mark.parametrize(
+    ("orders", "expected_by_height"),
+    [
+        ([({RETENTION: 1}, "pending"), ({RETENTION: 100}, "applied")], {0: 100, 1: 100, 2: 100}),
+        ([({RETENTION: 1}, "applied"), ({RETENTION: 50}, "applied")], {0: 50, 1: 50, 2: 50}),
+        ([({RETENTION: 500}, "applied")], {0: 500, 1: 500}),
+        ([({RETENTION: 1}, "applied")], {0: 100, 1: 1}),
+    ],
+)
+def test_recovery_keeps_a_higher_retention(orders, expected_by_height):
+    """retest10-3. The ledger has not seen the last verdict."""
+    scenario = build_scenario(orders, is_verdict_seen=False)
+
+    for height, expected in expected_by_height.items():
+        chain = check_recovery(scenario, scenario.backups[height], False).backups[-1]
+
+        assert chain.keyring.settings.newest_settings.retained_round_count == expected
+
+
+def test_second_recovery_withdraws_a_quorum_that_was_refused_after_the_first():
+    """retest10-5."""
+    first = build_scenario([({QUORUM: 100, RETENTION: 2}, "applied")], is_verdict_seen=True)
+    second = check_recovery(first, first.backups[0], False)
+    second = replace(second, ledger=merge_chain(first.ledger, second.backups[-1]))
+
+    chain = check_recovery(second, first.backups[0], True).backups[-1]
+
+    assert chain.list_changes("applied") == [{RETENTION: 2}]

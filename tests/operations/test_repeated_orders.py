@@ -10,6 +10,8 @@ import pytest
 from tallynet.client import ApiError, Client
 from tallynet.cluster import key_orders
 from tallynet.cluster.ledger import read_ledger
+from tallynet.cluster.server_lists import read_network_keyring
+from tallynet.runtime.directory import SERVER_LIST_NAME, read_genesis
 from tallynet.runtime.files import lock_directory
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command
 from tests.gateway.processes import create_network
@@ -125,3 +127,32 @@ def test_server_list_of_a_refused_order_is_never_in_an_unlocked_ledger(start_net
 
     pending_orders += read_ledger(network.directory).pending_orders
     assert [order for order in pending_orders if order not in known_orders] == []
+
+
+@pytest.mark.parametrize("quorum_percent", [70, 100])
+def test_retry_submits_the_server_list_of_the_interrupted_command(
+    start_network, monkeypatch, quorum_percent
+):
+    """retest10-4. The peer checks only the last order, and a mock refuses a quorum of 100%."""
+    network = start_network(1, 1, minimum_label_votes=3, quorum_percent=70)
+    options = ("--minimum-label-votes=1", f"--quorum-percent={quorum_percent}")
+    arguments = ("settings", "set", network.directory, network.peer_path, *options)
+    submit_key_orders, is_refused = Client.submit_key_orders, quorum_percent == 100
+
+    def interrupt_request(*_):
+        raise KeyboardInterrupt
+
+    def check_last_order(client, orders):
+        if is_refused and orders[-1].action == "configure":
+            raise ApiError(422, "invalid_order", "the order is invalid")
+        return submit_key_orders(client, orders)
+
+    monkeypatch.setattr(Client, "submit_key_orders", interrupt_request)
+    run_command(*arguments, exit_code=1)
+    monkeypatch.setattr(Client, "submit_key_orders", check_last_order)
+
+    run_command(*arguments, exit_code=int(is_refused))
+
+    lists = read_network_keyring(read_genesis(network.directory), network.client).server_lists
+    assert [item.content.minimum_label_votes for item in lists] == ([3] if is_refused else [3, 1])
+    assert (network.directory / SERVER_LIST_NAME).read_bytes() == lists[-1].signed.encode_record()

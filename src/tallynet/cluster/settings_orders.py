@@ -29,7 +29,8 @@ def order_settings(
 ) -> RecordedOrder:
     """Return once a decision has recorded the order. A later `Final` applies or refuses it."""
     with open_signer(directory, client) as signer:
-        if list_order := _sign_needed_list(directory, client, signer, changes):
+        list_order = _sign_needed_list(directory, client, signer, changes)
+        if list_order and list_order not in signer.keyring.orders:
             signer = replace(signer, keyring=signer.keyring.apply_orders([list_order]))
         order = _find_unrecorded_order(signer, changes)
         orders = list(signer.keyring.orders)
@@ -101,4 +102,9 @@ def _sign_needed_list(
     )
     if not (is_lowered and keyring.server_lists):
         return None
+    if signer.keyring.orders[-1:] == (_find_unrecorded_order(signer, changes),):
+        # A retry reuses its list: the peer checks a settings order only if it is the last order.
+        for order in signer.keyring.orders[-2:-1]:
+            if order.action == "publish" and order in signer.ledger.pending_orders:
+                return order
     return sign_server_list(directory, client, next_settings=new, signer=signer)[-1]

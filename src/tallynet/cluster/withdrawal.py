@@ -16,6 +16,8 @@ from tallynet.protocol.records.settings_history import (
 
 QUORUM_SETTINGS = {"quorum_percent", "cohort_minimum_percent"}  # a `Final` checks them on its votes
 _MINIMUM_SETTING = "minimum_label_votes"
+# A lower value of these exposes votes or deletes tallies, which no later order can undo.
+_KEPT_SETTINGS = (_MINIMUM_SETTING, "retained_round_count")
 
 
 class Withdrawal(NamedTuple):
@@ -56,15 +58,16 @@ def plan_withdrawal(
             was_applied = is_submitted and order.sequence in ledger.effective_sequences
             orders.append(_PlannedOrder(decode_changes(order), was_applied, is_submitted))
     kept: SettingChanges = {}
-    if any(_MINIMUM_SETTING in order.changes for order in orders):
+    if names := [name for name in _KEPT_SETTINGS if any(name in o.changes for o in orders)]:
         history = read_history()
         pending = [
             _PlannedOrder(order.changes, order.sequence in ledger.effective_sequences, True)
             for order in history.pending_orders
         ]
-        first_minimum = history.newest_settings.minimum_label_votes
-        if minimum := _find_kept_minimum(first_minimum, [*pending, *orders]):
-            kept[_MINIMUM_SETTING] = minimum
+        for name in names:
+            first_value = getattr(history.newest_settings, name)
+            if value := _find_kept_value(name, first_value, [*pending, *orders]):
+                kept[name] = value
     if changes := _find_refusable_changes(orders) | kept:
         # A verdict names only the sequence, so no other settings order may have it.
         return Withdrawal(doubtful, kept, build_settings_order(changes, signed[-1].sequence + 1))
@@ -82,11 +85,11 @@ def _find_refusable_changes(orders: list[_PlannedOrder]) -> SettingChanges:
     return {name: value for name, value in refusable.items() if name not in QUORUM_SETTINGS}
 
 
-def _find_kept_minimum(first_minimum: int, orders: list[_PlannedOrder]) -> int | None:
-    """Return the upper bound of the lost chain's last minimum, if the new chain can get less."""
-    lost_bound = new_bound = first_minimum
+def _find_kept_value(name: str, first_value: int, orders: list[_PlannedOrder]) -> int | None:
+    """Return the upper bound of the lost chain's last value of `name`, if the new can be lower."""
+    lost_bound = new_bound = first_value
     for order in orders:
-        if isinstance(value := order.changes.get(_MINIMUM_SETTING), int):
+        if isinstance(value := order.changes.get(name), int):
             lost_bound = value if order.was_applied else max(lost_bound, value)
             if order.is_submitted:
                 new_bound = min(new_bound, value) if order.is_refusable else value
