@@ -3,11 +3,11 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.messages.gateway import PhoneUpload
+from tallynet.protocol.messages.gateway import PhoneAdmitRequest, PhoneUpload
 from tallynet.simulation.network import Cut
 from tallynet.voter_protocol.statements import NO_DIGEST, Presence
 from tests.gateway.simulated import NETWORK_ID, Fleet
-from tests.simulation.support import count_sent_messages, get_status, submit_votes
+from tests.simulation.support import count_sent_messages, get_status, record_messages, submit_votes
 
 STRAGGLER_TIMEOUT_SECONDS = 10
 
@@ -54,3 +54,23 @@ def test_each_vote_is_uploaded_once_without_a_fault():
     fleet.run_round(1)
 
     assert 0 < message_counts[PhoneUpload] <= len(fleet.phones)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_gateway_names_no_second_delegate_that_is_silent(seed):
+    """retest12-1: the leader dropped the vote of a delegate that it suspected."""
+    fleet = Fleet(server_count=21, phone_count=9, listed=range(7), seed=seed, holders_per_cell=4)
+    simulation, phone = fleet.simulation, fleet.phones[0]
+    epoch = simulation.chain.epoch
+    cell = epoch.layout.get_cell(phone.index)
+    leader, first = cell.get_first_leader(epoch.height), next(cell.iterate_holders(phone.index))
+    gateway = max(set(fleet.listed) - set(cell.holders))
+    others = cell.rule.members - PeerSet.from_indices([first, leader])
+    simulation.network.lost_types = {PhoneUpload}  # the vote becomes overdue
+    simulation.network.cuts.append(Cut(PeerSet.from_index(gateway), others))
+    requests = record_messages(simulation, PhoneAdmitRequest)
+    fleet.start_request(gateway, fleet.build_vote(phone, 1))
+    fleet.advance_time(20)
+
+    delegates = {request.delegate for _, _, request in requests}
+    assert first in delegates and delegates <= {first, leader}

@@ -267,4 +267,10 @@ class PhoneVotes:
             return first
         holders = filter(is_server, cell.iterate_holders(voter + self._index))
         second = self._detector.select_peer(holder for holder in holders if holder != first)
-        return first if second is None else second
+        if second is None:
+            return first
+        # The leader drops a vote whose delegate it suspects, even if an earlier one still runs.
+        if self._detector.was_heard_since(second, pending.upload_time + timeout):
+            return second
+        self._detector.ping_peers([second])
+        return first
