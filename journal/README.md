@@ -812,6 +812,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [retest10-5: a second recovery repeated a quorum that was refused after the first](bugs/retest10-5-refused-quorum-returns.md)
 - [retest11-1: `cluster status` called a ready phone unresponsive](bugs/retest11-1-first-status-of-a-phone-takes-ten-seconds.md)
 - [retest11-2: a learner refused its own checkpoint](bugs/retest11-2-checkpoint-with-an-equivalent-digest.md)
+- [retest11-3: the kept copy of a damaged state took a phone's last space](bugs/retest11-3-damaged-file-takes-the-last-space.md)
 - [retest12-1: a paused second delegate cost a phone its round](bugs/retest12-1-silent-second-delegate.md)
 - [retest-1: an acknowledged vector got `already_voted` after a lost disk](bugs/retest-1-acknowledged-vector-gets-already-voted.md)
 - [retest-2: a needless recovery still deleted an applied order from the ledger](bugs/retest-2-needless-recovery-changes-the-ledger.md)

@@ -79,3 +79,18 @@ def test_repair_on_a_nearly_full_disk_delivers_the_undelivered_labels(network, t
     damage_state(phone)
 
     assert phone.run_visit() == ["labels 1 7", "NOT_VOTED"]
+
+
+@pytest.mark.usefixtures("full_disk")
+def test_repair_on_a_nearly_full_disk_keeps_no_damaged_file(network, phone, request):
+    """retest11-3: it took the space that each replacement of the state needs."""
+    network.decide_round(1, is_final=True)
+    phone.run_visit()
+    damage_state(phone)
+
+    if isinstance(phone, JavaPhone):
+        open_java_state(request.getfixturevalue("java_command"), phone, 2**20)
+    else:
+        phone.run_visit()
+
+    assert not list(phone.state_path.parent.glob("*.damaged"))

@@ -182,10 +182,13 @@ class PhoneDirectory:
             return read_state(self.state_path) if is_existing_path(self.state_path) else None
         return None
 
+    def _is_disk_nearly_full(self) -> bool:
+        return shutil.disk_usage(self.state_path.parent).free < MIN_FREE_BYTES_FOR_COPY
+
     def _update_copy(self, state: PhoneState) -> None:
         """The copy must not take the space that the state or the application needs."""
         with contextlib.suppress(OSError):  # an older copy is valid too
-            is_reduced = shutil.disk_usage(self.state_path.parent).free < MIN_FREE_BYTES_FOR_COPY
+            is_reduced = self._is_disk_nearly_full()
             if is_reduced and not self._has_reduced_copy:
                 self._copied_position = None
                 self._copy_path.unlink(missing_ok=True)
@@ -261,7 +264,8 @@ class PhoneDirectory:
         state = PhoneState(server_list=first_list, voter=self.index, fetched_list=newest)
         if is_damaged := is_existing_path(self.state_path):
             log_warning("database_damaged", reason=f"{self.state_path} is damaged, and is replaced")
-            replace_file(self.state_path.with_suffix(".damaged"), self.state_path.read_bytes())
+            if not self._is_disk_nearly_full():
+                replace_file(self.state_path.with_suffix(".damaged"), self.state_path.read_bytes())
         copy, identity = self._find_copy(), (first_list.network_id, self.index)
         if copy and (copy.server_list.network_id, copy.voter) == identity:
             state = replace(copy, fetched_list=newest, may_have_voted=True)

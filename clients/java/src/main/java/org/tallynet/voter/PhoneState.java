@@ -130,8 +130,10 @@ final class PhoneState implements Closeable {
             }
         } catch (DurableFile.DamagedException damage) {
             LOGGER.warning(damage.getMessage() + ", so the phone replaces it");
-            Path path = directory.toPath().resolve("state");
-            Files.copy(path, path.resolveSibling("state.damaged"), REPLACE_EXISTING);
+            if (directory.getUsableSpace() >= MIN_FREE_BYTES_FOR_COPY) {
+                Path path = directory.toPath().resolve("state");
+                Files.copy(path, path.resolveSibling("state.damaged"), REPLACE_EXISTING);
+            }
             if (copy != null) {
                 decodeFields(new RecordReader(copy));
             } else {
