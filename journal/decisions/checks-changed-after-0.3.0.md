@@ -222,6 +222,7 @@ The reader noted that keepers-3 contradicts their sentence "With up to 32 server
 
 A further reader, a model, read up to `4fe11a83`. It had the same verdict on seed 12, and accepted the case of hang-613 and `test_authorization.py`. It accepted the corrupt reports of
 `test_vote_is_not_abandoned_while_a_stopped_holder_may_have_it`, since only the first case differs without the mark, which is the fix of vote-19. But the other three no longer ran with an unmarked report; they now run with both.
+
 ## Settings after a recovery
 
 | check | change |

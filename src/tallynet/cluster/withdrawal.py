@@ -90,7 +90,10 @@ def _find_kept_value(name: str, first_value: int, orders: list[_PlannedOrder]) -
     lost_bound = new_bound = first_value
     for order in orders:
         if isinstance(value := order.changes.get(name), int):
-            lost_bound = value if order.was_applied else max(lost_bound, value)
+            # A ledger of release 0.3.0 has no verdicts, and an unconditional order needs none.
+            is_unconditional = order.changes.keys() <= UNCONDITIONAL_SETTINGS
+            is_certain = order.was_applied or (order.is_submitted and is_unconditional)
+            lost_bound = value if is_certain else max(lost_bound, value)
             if order.is_submitted:
                 new_bound = min(new_bound, value) if order.is_refusable else value
     return lost_bound if lost_bound > new_bound else None
