@@ -64,4 +64,4 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | Phones | `Retry-After` at every new URL; a shared name with cuts after 40,000 bytes; a clock step during a task change; a new learner after 80 tasks on real servers (45 passed); Java's own evidence behind a shared name |
 | Checks | The simulator's late voter meets no paused gateway |
 | Size | [Four cases](nine-machines.md#not-run) with large rounds; large or unusual rosters; the connection limit of `--metrics-listen` |
-| Clients | Anything on Android; Java's check of the free space has no test; `spec/voter_protocol` has no vector for `Access` |
+| Clients | Anything on Android; `spec/voter_protocol` has no vector for `Access` |

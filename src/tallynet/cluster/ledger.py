@@ -50,9 +50,7 @@ class Ledger(Struct):
     # The options of the removals in any merged decision, which a recovery repeats with them.
     confirmed_loss_indices: set[int] = set()
     single_server_indices: set[int] = set()
-    effective_sequences: set[int] = (
-        set()
-    )  # of the settings orders whose last merged verdict applied
+    effective_sequences: set[int] = set()  # of the settings orders whose last verdict applied
     # Up to which the last three fields are complete. Release 0.3.0 drops all four when it writes.
     verdict_height: int = 0
 
