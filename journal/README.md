@@ -809,7 +809,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [retest10-2: the target of an adopted proposal stalled the recovered round](bugs/retest10-2-adopted-target-stalls-the-round.md)
 - [retest10-3: a recovery withdrew the correction of a retention, and tallies were deleted](bugs/retest10-3-corrected-retention-returns.md)
 - [retest10-4: a repeated `settings set` published the server list of a refused order](bugs/retest10-4-retry-publishes-a-refused-list.md)
-- [retest10-5: a second recovery repeated a quorum that was refused after the first](bugs/retest10-5-refused-quorum-returns.md)
+- [retest10-5: a second recovery repeated a quorum that was refused after the first (open)](bugs/retest10-5-refused-quorum-returns.md)
 - [retest11-1: `cluster status` called a ready phone unresponsive](bugs/retest11-1-first-status-of-a-phone-takes-ten-seconds.md)
 - [retest11-2: a learner refused its own checkpoint](bugs/retest11-2-checkpoint-with-an-equivalent-digest.md)
 - [retest11-3: the kept copy of a damaged state took a phone's last space](bugs/retest11-3-damaged-file-takes-the-last-space.md)

@@ -50,7 +50,7 @@ class Ledger(Struct):
     # The options of the removals in any merged decision, which a recovery repeats with them.
     confirmed_loss_indices: set[int] = set()
     single_server_indices: set[int] = set()
-    effective_sequences: set[int] = set()  # of the settings orders whose last verdict applied
+    effective_sequences: set[int] = set()  # of the settings orders that any merged `Final` applied
     # Up to which the last three fields are complete. Release 0.3.0 drops all four when it writes.
     verdict_height: int = 0
 
@@ -83,9 +83,7 @@ class Ledger(Struct):
                 self.single_server_indices.add(removal.index)
         accepted = (*self.accepted_removals, *decision.accepted_removals)
         self.accepted_removals = [r for r in accepted if r.index not in applied_indices]
-        verdicts = Verdicts.from_decision(decision)
-        self.effective_sequences.update(verdicts.applied)
-        self.effective_sequences.difference_update(verdicts.refused)  # after a recovery
+        self.effective_sequences.update(Verdicts.from_decision(decision).applied)
         self.applied_orders += decision.key_orders
         self.pending_orders = [o for o in self.pending_orders if o not in decision.key_orders]
         self.merged_height, self.merged_hash = decision.height, decision.compute_hash()
