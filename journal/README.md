@@ -815,6 +815,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [retest11-3: the kept copy of a damaged state took a phone's last space](bugs/retest11-3-damaged-file-takes-the-last-space.md)
 - [retest12-1: a paused second delegate cost a phone its round](bugs/retest12-1-silent-second-delegate.md)
 - [retest12-2: a leader that falls silent just before the straggler timeout costs a phone its round](bugs/retest12-2-late-vote-of-a-phone-with-a-lost-leader.md)
+- [retest13-2, retest13-3: a recovery did not keep the retention or the minimum](bugs/retest13-2-adopted-order-loses-its-correction.md)
 - [retest-1: an acknowledged vector got `already_voted` after a lost disk](bugs/retest-1-acknowledged-vector-gets-already-voted.md)
 - [retest-2: a needless recovery still deleted an applied order from the ledger](bugs/retest-2-needless-recovery-changes-the-ledger.md)
 - [retest-3: the manual omitted that gateways of 0.3.0 still deny an old counted vote](bugs/retest-3-old-gateway-denies-a-counted-vote.md)

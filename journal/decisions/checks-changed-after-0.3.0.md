@@ -230,3 +230,6 @@ A further reader, a model, read up to `4fe11a83`. It had the same verdict on see
 | `test_first_round_after_a_recovery_has_the_ordered_signed_reads` | It expected the ordered target and timeout in the recovered round. Since [retest10-1](../bugs/retest10-1-recovered-round-has-an-undone-target.md), it expects the backup's. |
 | `test_recovered_round_does_not_wait_for_a_target_that_was_lowered_again` | It expected a kept target. It now expects a named withdrawal, and a final round without one server. `test_withdrawn_target_is_kept_only_to_replace_a_submitted_one` is deleted with its rule. |
 | `test_recoveries_keep_the_minimum_and_repeat_only_applied_values` | Since [retest10-3](../bugs/retest10-3-corrected-retention-returns.md), the recovery's own order can have a kept retention that no order has applied. The test now also requires a retention at least as high as the lost chain's. |
+
+A second reader, a model, found the second weaker: `1be76863` had dropped its repeated order and its second round. Both are back. The table test now accepts any retention that the code reports as kept; that is not corrected.
+Further readers found the changes of `82a75e61` to `ba9ec6cb` as strict as before, except that a phone on a nearly full disk may now keep a copy of under 4 KiB, and that the count of blobs is checked only in format 8.

@@ -184,3 +184,23 @@ def test_second_recovery_withdraws_a_quorum_that_was_refused_after_the_first():
     chain = check_recovery(second, first.backups[0], True).backups[-1]
 
     assert chain.list_changes("applied") == [{RETENTION: 2}]
+
+
+def plan_recovery_from_the_genesis(orders):
+    ledger = build_scenario(orders, is_verdict_seen=False).ledger
+    return plan_withdrawal(ledger, FIRST_KEYRING, 0, lambda: FIRST_KEYRING.settings)
+
+
+@pytest.mark.parametrize(("name", "value"), [(RETENTION, 100), (MINIMUM, 2)])
+def test_recovery_keeps_the_correction_of_an_order_that_it_may_adopt(name, value):
+    """retest13-2. The backup can have the first order as an accepted proposal."""
+    orders = [({name: 1}, "pending"), ({name: value}, "pending")]
+
+    assert plan_recovery_from_the_genesis(orders).kept_changes == {name: value}
+
+
+def test_recovery_keeps_no_value_that_is_out_of_range():
+    """retest13-3. A `Final` refused the recovery's whole order, with the kept minimum."""
+    orders = [({RETENTION: 2_000_000}, "unrecorded"), ({MINIMUM: 3}, "unrecorded")]
+
+    assert plan_recovery_from_the_genesis(orders).kept_changes == {MINIMUM: 3}

@@ -172,7 +172,9 @@ def test_recovered_round_does_not_wait_for_a_target_that_was_lowered_again(start
 
     assert network.client.get_settings().settings.target_participation_percent < 100
     assert "withdraws" in output and "target_participation_percent = 60" in output
-    run_round_without_last_server(network, 1)
+    change_settings(network, "--target-participation-percent=60")
+    for round_number in (1, 2):
+        run_round_without_last_server(network, round_number)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="recovery-47")

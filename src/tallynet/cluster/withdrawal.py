@@ -1,15 +1,19 @@
 """Which settings orders a recovery withdraws, and which values it keeps in an order of its own."""
 
+import sys
 from collections.abc import Callable
 from typing import NamedTuple
 
 from tallynet.cluster.key_orders import WITHDRAWAL_KEY
 from tallynet.cluster.ledger import UNCONDITIONAL_SETTINGS, Ledger
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.settings_history import (
+    OrderRefusedError,
     SettingChanges,
     SettingsHistory,
+    apply_changes,
     build_settings_order,
     decode_changes,
 )
@@ -65,8 +69,7 @@ def plan_withdrawal(
             for order in history.pending_orders
         ]
         for name in names:
-            first_value = getattr(history.newest_settings, name)
-            if value := _find_kept_value(name, first_value, [*pending, *orders]):
+            if value := _find_kept_value(name, history.newest_settings, [*pending, *orders]):
                 kept[name] = value
     if changes := _find_refusable_changes(orders) | kept:
         # A verdict names only the sequence, so no other settings order may have it.
@@ -85,15 +88,28 @@ def _find_refusable_changes(orders: list[_PlannedOrder]) -> SettingChanges:
     return {name: value for name, value in refusable.items() if name not in QUORUM_SETTINGS}
 
 
-def _find_kept_value(name: str, first_value: int, orders: list[_PlannedOrder]) -> int | None:
+def _find_kept_value(name: str, settings: Settings, orders: list[_PlannedOrder]) -> int | None:
     """Return the upper bound of the lost chain's last value of `name`, if the new can be lower."""
-    lost_bound = new_bound = first_value
+    lost_bound: int = getattr(settings, name)
+    new_bound, adopted_bound = lost_bound, sys.maxsize
     for order in orders:
-        if isinstance(value := order.changes.get(name), int):
+        if isinstance(value := order.changes.get(name), int) and _is_valid(settings, name, value):
+            if value > adopted_bound:  # the recovery can adopt an earlier order without this one
+                new_bound = min(new_bound, adopted_bound)
             # A ledger of release 0.3.0 has no verdicts, and an unconditional order needs none.
             is_unconditional = order.changes.keys() <= UNCONDITIONAL_SETTINGS
             is_certain = order.was_applied or (order.is_submitted and is_unconditional)
             lost_bound = value if is_certain else max(lost_bound, value)
             if order.is_submitted:
                 new_bound = min(new_bound, value) if order.is_refusable else value
+            else:
+                adopted_bound = min(adopted_bound, value)
     return lost_bound if lost_bound > new_bound else None
+
+
+def _is_valid(settings: Settings, name: str, value: int) -> bool:
+    try:
+        apply_changes(settings, {name: value})
+    except OrderRefusedError:
+        return False
+    return True
