@@ -78,6 +78,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Sending the labels down the tree](decisions/label-delivery.md)
 - [Labels before the next height](decisions/labels-first.md)
 - [Large proposals and lost relays](decisions/large-proposals.md)
+- [The last checks after 0.3.0](decisions/last-checks-after-0.3.0.md)
 - [The last votes of a round](decisions/late-votes.md)
 - [Latency on real processes](decisions/latency-measurements.md)
 - [What a cell's leader sends and receives](decisions/leader-traffic.md)

@@ -24,6 +24,9 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | --- | --- |
 | A server without fragments reports `last_erased_round` at once, and may later store slices of that round as a substitute. | From reading. A search of the disks for erased votes found none in 52 runs. |
 | After a recovery, a visit blames the network's task for a checkpoint that has a later task and no replaced round. | From reading; see [ops4-4](../bugs/ops4-4-visit-blames-the-task-after-a-recovery.md). |
+| A recovery's own order combines a kept retention with a lower minimum that the task refuses. | A `Final` would refuse it whole, and the retention with it. |
+| A retry of `settings set` follows a change of members. | It could reuse an outdated server list. |
+| A phone cannot write the copy of its state at all. | It still confirms, so later damage to its state could allow a second confirmation. |
 
 ## Possible stalls
 
@@ -37,6 +40,7 @@ Each comes from reading the code unless it says otherwise, and some were read be
 | A proposer whose clock is ahead inflates a checkpoint's `quorum_age_ms`. | Its successor began the straggler timer during the wait for the target, on real processes. The next checkpoint reset that timer, so no vote was lost. |
 | Two soaks of 30 peers during the speed work | In one, three removals took minutes, and failed `membership_change_missing`. In the other, rounds with wrong rates took 60 to 74 s. Neither was compared with 0.3.0. |
 | Simulator seed 7300092 | It exceeded its budget of aborts under partial links on a developer's tree, and passed before and after. |
+| A restored server's vote stayed pending for 60 s after a fourth recovery. | Seen once, while no phone visited, so the round may have awaited confirmations. 18 further recoveries passed. |
 | A decision took 52 s under a shortage of CPU time. | Seen once, and not traced. |
 | A running phone's upload begins in the last seconds of the straggler timeout, below about 64 kbit/s. | By the sizes of the messages, it gets `round_closed`. |
 | `audit` and `gateway publish` of 0.3.0 meet a chain of version 8. | In one run, they gave no wrong answer, but ended in a traceback after `--signed-reads`. |
