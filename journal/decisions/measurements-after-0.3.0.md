@@ -55,6 +55,38 @@ The round of 5.54 s is the slowest of them. None was traced, so whether they sha
 
 `mass_dropout` (killed) ran once on `bfeab27d`, with seed 12201 and a valid emulator: 8.50, 10.82 and 6.91 s, and worst uploads of 21, 31 and 25 V. The earlier runs of that seed, below, were on other machines.
 
+## After the last bug fixes
+
+`live_fleet` with 1,000 peers and four rounds, without a warm-up run. Each pair ran in turn on one machine, under the harness of `dd0b2717`. All runs had a valid emulator, and passed their checks without an abort.
+The bug fixes that follow `dd0b2717` were not timed.
+
+| seed | build | rounds | late packets | mean/worst upload in rounds 2 to 4 | CPU ms of a peer in them |
+| --- | --- | --- | --- | --- | --- |
+| 12401 | `85cca663` | 5.77, 1.75, 1.61, 1.43 | 0.23% | 1.61/14.0, 1.65/14.6, 1.64/15.2 | 278, 296, 291 |
+| | `dd0b2717` | 5.73, 1.68, 1.83, 1.49 | 0.13% | 1.62/14.4, 1.77/16.9, 1.65/14.2 | 300, 385, 296 |
+| 12402 | `85cca663` | 4.21, 1.61, 1.58, 1.84 | 0.48% | 1.68/13.8, 1.71/15.1, 1.67/14.7 | 299, 321, 297 |
+| | `dd0b2717` | 3.83, 1.66, 1.50, 1.60 | 0.33% | 1.83/13.5, 1.77/13.9, 1.79/15.4 | 297, 288, 295 |
+| 12403 | `85cca663` | 3.44, 1.58, 1.33, 1.79 | 0.04% | 1.76/15.1, 1.75/15.9, 1.70/14.2 | 272, 290, 293 |
+| | `dd0b2717` | 3.64, 1.47, 1.56, 1.44 | 0.04% | 1.70/13.6, 1.87/18.0, 1.74/15.9 | 277, 328, 284 |
+
+The median of rounds 2 to 4 is 1.56 s against the release's 1.61 s. Of the nine pairs of rounds, four are slower and five faster, so neither a gain nor a loss is shown.
+The mean upload is 1.75 against 1.69 V, and higher in eight pairs. CPU time is 4% higher on average, mostly from one round, and higher in five pairs.
+None of these 18 later rounds was one of the slow ones above. Nothing was changed to remove those, so this does not show that they are gone.
+
+### Simulated
+
+These figures are **simulated**, without CPU time: `tallynet simulate-fleet --workload live_fleet --rounds 4 --cpu-scale 0`.
+
+| peers | seed | `85cca663` | `c9f2268e` |
+| --- | --- | --- | --- |
+| 1,000 | 1 | 3.14, 1.24, 1.18, 1.12 | 3.13, 1.23, 1.24, 1.14 |
+| 1,000 | 2 | 3.31, 1.41, 1.17, 1.22 | 3.18, 1.33, 1.17, 1.30 |
+| 200 | 0 | 2.83, 1.25, 1.30, 1.09 | 3.01, 1.56, 1.54, 1.37 |
+
+At 1,000 peers the protocol's hops are level, with 0 to 5% more mean upload, and none of the 12 later rounds was a slow one.
+At 200 peers the later commit is 0.2 to 0.3 s slower on this one seed, and its mean upload in rounds 3 and 4 is 2.07 V against 1.73 V.
+The extra bytes are mostly `StoreFragments`, so the likely cause is the [larger parity](tolerated-loss.md); it was not isolated.
+
 ## The hard cases
 
 One run in each line. The runs of `85cca663` and `1a01f7e3` with the same seed were in turn, and the others were not. There was no time for three seeds of each workload.
